@@ -72,5 +72,5 @@ fault, as it is without an edge.
 
 Health took every long interval at the writer for the host's, also when the node's own ffmpeg had stalled (STATE-291). The host's node now measures the longest interval of its input and of its output,
 in one report and on one clock, and the first stage that has half of the writer's interval gets the blame. Comparing only the writer's report with the node's input was not built: the reports are up to 1.25 s apart,
-so the start of each stall of an uplink would have been the cluster's. That time is now `unknown`. A stopped camera made the transcoder look late, because its newest picture only aged; the transcoder's figures now count
-only while pictures arrive.
+so the start of each stall of an uplink would have been the cluster's. That time is now `unknown`. A stopped camera made the transcoder look late, because its newest picture only aged; its figures now omit missing
+video, and the age of the newest picture is a finding of its own.

@@ -120,7 +120,7 @@ func TestClusterPageBlamesFailedNodes(t *testing.T) {
 		require.NoError(t, cluster.FindNode(name).Start())
 	}
 	harness.EvaluateScript[bool](t, page, `confirm = () => true, document.querySelector("#failed-nodes [data-name=ingest-1]").click(), true`)
-	harness.WaitForScript(t, page, `!document.querySelector("#failed-nodes .node") && !nodes.innerText.includes("ingest-1")`)
+	harness.WaitForScript(t, page, `failures.hidden && !nodes.innerText.includes("ingest-1")`)
 }
 
 func TestClusterPageCountsAViewerWhoReachesNoEdge(t *testing.T) {
@@ -160,12 +160,12 @@ func TestClusterPageShowsThatEveryIngestNodeHasStopped(t *testing.T) {
 	host := harness.StartFFmpeg(t, harness.SmallHostArguments+" -f flv rtmp://"+ingest.IngestAddress+"/shop/"+channel.StreamKey)
 	page := openClusterPage(t, cluster, cluster.AdminToken)
 	harness.WaitForText(t, page, "detail", "Healthy")
-	assert.True(t, harness.EvaluateScript[bool](t, page, "failures.hidden"))
+	assert.True(t, harness.EvaluateScript[bool](t, page, `document.getElementById("missing-roles").hidden`))
 
 	require.NoError(t, host.Command.Process.Kill())
 	harness.WaitForText(t, page, "channels", "Host away")
 	require.NoError(t, ingest.Drain(t.Context()))
-	harness.WaitForText(t, page, "failures", "No ingest node is up")
+	harness.WaitForText(t, page, "missing-roles", "No ingest node is up")
 	harness.WaitForText(t, page, "detail", "No ingest node is up, so the host cannot reconnect")
 	harness.CheckLayouts(t, page, "cluster-no-ingest")
 }

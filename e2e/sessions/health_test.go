@@ -89,6 +89,7 @@ func TestRestartedControlNodesKnowOfAnIsolationThatHasEnded(t *testing.T) {
 	waitForHealth(t, cluster, "control-1", admin.HealthCluster, "when ingest-1 was cut off from the origins")
 }
 
+//ci:extended every sample of the health must agree, which needs idle cores
 func TestStallsOfFFmpegAreBlamedOnTheTranscoder(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes(nil))
@@ -105,6 +106,7 @@ func TestStallsOfFFmpegAreBlamedOnTheTranscoder(t *testing.T) {
 	}
 }
 
+//ci:extended every sample of the health must agree, which needs idle cores
 func TestStoppedCameraIsBlamedOnTheHost(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes(nil))
@@ -116,6 +118,21 @@ func TestStoppedCameraIsBlamedOnTheHost(t *testing.T) {
 		health := harness.ReadChannel(t, cluster, "shop").Health
 		require.Equal(t, admin.HealthHost, health.State, health.Reason)
 		require.NotContains(t, health.Reason, "transcoder")
+		time.Sleep(500 * time.Millisecond)
+	}
+}
+
+//ci:extended every sample of the health must agree, which needs idle cores
+func TestUndecodableFramesAreBlamedOnTheHost(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes(nil))
+	channel := harness.CreateIngestChannel(t, cluster, "shop")
+	harness.StartFFmpeg(t, "-re -f lavfi -i testsrc2=size=426x240:rate=30"+harness.VideoOptions+
+		` -tune zerolatency -g 30 -bsf:v noise=drop=gt(n\,60)*eq(mod(n\,60)\,30)`+formatRTMPOutput(cluster, "ingest-1", channel))
+	waitForHealth(t, cluster, "control-1", admin.HealthHost, "cannot be decoded")
+	for range 16 {
+		health := harness.ReadChannel(t, cluster, "shop").Health
+		require.Equal(t, admin.HealthHost, health.State, health.Reason)
 		time.Sleep(500 * time.Millisecond)
 	}
 }

@@ -56,11 +56,10 @@ func diagnoseIngest(tree []admin.TreeNode, writer *status.Writer) admin.Health {
 			"%.0f%% of the encoder's frames cannot be decoded", 100*input.UndecodableShare)
 		addFinding(input.RepairProblem != "", admin.HealthHost, "%s", input.RepairProblem)
 		addFinding(input.IsFormatUnsupported, admin.HealthHost, "on %s, %s", node.Name, input.Problem)
-		// A decoder that reorders holds its newest pictures until more arrive.
-		transcoderNode, hasPictures := cmp.Or(input.TranscoderNode, node.Name), input.PictureAgeSeconds <= maxFrameAgeSeconds
-		addFinding(hasPictures && input.TranscoderDelaySeconds > maxQueueSeconds, admin.HealthCluster,
+		transcoderNode := cmp.Or(input.TranscoderNode, node.Name)
+		addFinding(input.TranscoderDelaySeconds > maxQueueSeconds, admin.HealthCluster,
 			"the transcoder on %s is %.1f s behind", transcoderNode, input.TranscoderDelaySeconds)
-		addFinding(hasPictures && input.TranscoderDroppedShare > maxDroppedShare, admin.HealthCluster,
+		addFinding(input.TranscoderDroppedShare > maxDroppedShare, admin.HealthCluster,
 			"the transcoder on %s drops %.0f%% of the frames", transcoderNode, 100*input.TranscoderDroppedShare)
 		addFinding(input.Problem != "" && !input.IsFormatUnsupported, admin.HealthCluster, "on %s, %s", node.Name, input.Problem)
 		addFinding(input.SRTLatencySeconds > maxSRTLatencySeconds, admin.HealthHost,

@@ -34,8 +34,9 @@ func TestIrregularFramesAreAttributedToTheStageThatMeasuredThem(t *testing.T) {
 		{1.7, status.Ingest{LongestInputIntervalSeconds: 1.7, WasSuspended: true}, admin.HealthCluster, "ingest-1 was suspended"},
 		{1.7, status.Ingest{LongestOutputIntervalSeconds: 0.1}, admin.HealthCluster, "frames leave ingest-1 on time"},
 		{0.7, status.Ingest{LongestOutputIntervalSeconds: 0.1}, admin.HealthUnknown, "ingest-1 has reported no such interval"},
-		{0.1, status.Ingest{IsTranscoded: true, PictureAgeSeconds: 9, TranscoderDelaySeconds: 9, TranscoderDroppedShare: 1}, admin.HealthHost, "audio, but no picture for 9.0 s"},
-		{0.1, status.Ingest{IsTranscoded: true, PictureAgeSeconds: 2, TranscoderDelaySeconds: 2}, admin.HealthOK, ""},
+		{0.1, status.Ingest{IsTranscoded: true, PictureAgeSeconds: 9}, admin.HealthHost, "audio, but no picture for 9.0 s"},
+		{0.1, status.Ingest{IsTranscoded: true, PictureAgeSeconds: 2, TranscoderDelaySeconds: 2}, admin.HealthCluster, "2.0 s behind"},
+		{0.1, status.Ingest{IsTranscoded: true, PictureAgeSeconds: 2}, admin.HealthOK, ""},
 		{0.1, status.Ingest{RepairProblem: "B-frames are cut"}, admin.HealthHost, "B-frames are cut"},
 	} {
 		health := diagnoseChannel(channelEvidence{state: buildLiveState(1, "origin-1"), tree: []admin.TreeNode{

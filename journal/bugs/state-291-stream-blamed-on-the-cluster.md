@@ -1,4 +1,4 @@
-# STATE-291: One host's stream is blamed on the cluster (partly open)
+# STATE-291: One host's stream is blamed on the cluster
 
 **Found by** an independent check of the operator's tools. `87da2dd` has it too.
 
@@ -16,6 +16,7 @@ because a broken installation looks the same.
 **Tests.** `TestReportTellsFaultsOfTheStreamFromThoseOfTheTranscoder` and `TestStreamThatCannotBeTranscodedIsAttributedToItsHost`.
 
 **Failed attempt.** Pictures that ffmpeg omitted without a skip of the shedder were attributed to the host. That also blamed the host for a node's own encoder that drops frames, so
-`TestUnusualStreamsPlayBesideBystanders` failed. A missed page is worse than a false one, so it was undone. `TestKnownIssueUndecodableFramesAreBlamedOnTheCluster` shows the remainder.
+`TestUnusualStreamsPlayBesideBystanders` failed. A missed page is worse than a false one, so it was undone.
 
-An independent test also found that health blames the host for stalls of 1.7 s in the node's ffmpeg, as it did before. That case has no test, and no fix was tried.
+**Second fix.** The transcoder now reports the pictures that cannot be decoded apart from those that it drops. Stalls of 1.7 s in the node's ffmpeg were blamed on the host, so the node
+[measures its input and its output](../health.md#irregular-frames). `TestUndecodableFramesAreBlamedOnTheHost`, `TestStallsOfFFmpegAreBlamedOnTheTranscoder` and `TestStoppedCameraIsBlamedOnTheHost` run these cases on a cluster.

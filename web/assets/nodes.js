@@ -55,7 +55,8 @@ function createFailedNodeTile(node) {
 /** @param {ClusterNode[]} nodes */
 export function renderNodes(nodes) {
   const missingRoles = describeMissingRoles(nodes);
-  getElement("failures").hidden = !nodes.some(hasFailed) && missingRoles.length === 0;
+  getElement("failures").hidden = !nodes.some(hasFailed);
+  getElement("missing-roles").hidden = missingRoles.length === 0;
   updateChildren("missing-roles", missingRoles.map((text) => createElement("p", "", text)));
   updateChildren("failed-nodes", nodes.filter(hasFailed).map(createFailedNodeTile));
   updateChildren("nodes", [...new Set(nodes.map((node) => node.role))].map((role) => createElement("div", "role",
