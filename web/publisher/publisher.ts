@@ -220,7 +220,9 @@ export class Publisher extends EventTarget {
     const attempt = new AbortController();
     const timeoutMs = Math.min(attemptTimeoutMs.first * 2 ** Math.floor(roundCount), attemptTimeoutMs.max);
     setTimeout(() => attempt.abort(new Error(`no connection to ${successor.endpointURL} within ${timeoutMs} ms`)), timeoutMs);
-    successor.negotiate(this.#stream, this.#continuation, attempt.signal).catch((error) => attempt.abort(error));
+    // Viewers would see the pictures twice that two sessions send, so the successor's video waits for the end of the current one.
+    successor.negotiate(this.#stream, this.#continuation, attempt.signal)
+      .then(() => this.#session ?? successor.startVideo(), (error) => attempt.abort(error));
     let unused: Session | undefined = successor;
     try {
       while (!await successor.checkConnection()) {
@@ -233,6 +235,7 @@ export class Publisher extends EventTarget {
     } finally {
       attempt.abort();
       unused?.close();
+      if (this.#session === successor) successor.startVideo();
       if (this.#successor === successor) this.#successor = undefined;
     }
   }

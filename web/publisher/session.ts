@@ -45,7 +45,7 @@ export class Session {
     this.#authorization = { Authorization: `Bearer ${streamKey}` };
   }
 
-  /** Exchanges offer and answer. Media starts when the connection is complete, a few round trips later. */
+  /** Exchanges offer and answer. The connection is complete a few round trips later. */
   async negotiate(stream: MediaStream, continuation: Continuation, signal: AbortSignal): Promise<void> {
     this.#video = new VideoSender(this.#connection, stream);
     for (const track of stream.getAudioTracks()) this.#connection.addTransceiver(track, { direction: "sendonly", streams: [stream] });
@@ -60,7 +60,11 @@ export class Session {
     if (response.status !== 201) throw new Refusal(sdp);
     this.#resourceURL = new URL(response.headers.get("Location") ?? "", response.url).href;
     await this.#connection.setRemoteDescription({ type: "answer", sdp });
-    this.#video.start();
+  }
+
+  /** Sends video from now on, or from when the connection is complete. The node publishes no audio before it. */
+  startVideo(): void {
+    this.#video?.start();
   }
 
   async replaceTrack(track: MediaStreamTrack): Promise<void> {

@@ -19,12 +19,13 @@ function measureShortSide(track: MediaStreamTrack | null): number {
 export class VideoSender {
   #sender: RTCRtpSender;
   #resolution = new ResolutionSelector();
+  #isActive = false;
   #applied?: { scale: number | "automatic"; bitrateLimit: number };
 
   constructor(connection: RTCPeerConnection, stream: MediaStream) {
     const [track] = stream.getVideoTracks();
     track.contentHint ||= "motion";
-    const transceiver = connection.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings: [{ maxBitrate }] });
+    const transceiver = connection.addTransceiver(track, { direction: "sendonly", streams: [stream], sendEncodings: [{ maxBitrate, active: false }] });
     const codecs = RTCRtpReceiver.getCapabilities("video")?.codecs ?? [];
     transceiver.setCodecPreferences?.(codecs.sort((first, second) => rankCodec(first) - rankCodec(second)));
     this.#sender = transceiver.sender;
@@ -36,14 +37,17 @@ export class VideoSender {
     return [width, height].map((side) => Math.ceil(side / this.#resolution.getScale(Math.min(width, height)))).join("x");
   }
 
-  /** Fixes the resolution before the first frame. Chromium would start with a smaller one, and so with a shorter ladder. */
+  /** Starts to encode, at a fixed resolution. Chromium would start with a smaller one, and so with a shorter ladder. */
   start(): void {
+    if (this.#isActive) return;
+    this.#isActive = true;
     this.#applyParameters(this.#resolution.getScale(measureShortSide(this.#sender.track)), maxBitrate);
   }
 
   /** A browser that does not report its encoder's bitrate, such as Firefox, adapts the resolution by itself. */
   adaptEncoding({ timestamp, framesEncoded, targetBitrate, qualityLimitationReason }: RTCOutboundRtpStreamStats, hasFeedback: boolean): void {
     const cameraShortSide = measureShortSide(this.#sender.track);
+    if (this.#isActive && !this.#applied) this.#applyParameters(this.#resolution.getScale(cameraShortSide), maxBitrate);
     if (!framesEncoded || !cameraShortSide) return;
     if (targetBitrate) {
       this.#resolution.update({ timeMs: timestamp, bitrate: targetBitrate, cameraShortSide, isOverloaded: qualityLimitationReason === "cpu" });
@@ -59,6 +63,7 @@ export class VideoSender {
     parameters.degradationPreference = scale === "automatic" ? "maintain-framerate" : "maintain-resolution";
     parameters.encodings[0].scaleResolutionDownBy = scale === "automatic" ? 1 : scale;
     parameters.encodings[0].maxBitrate = bitrateLimit;
+    parameters.encodings[0].active = true;
     this.#sender.setParameters(parameters).catch(() => (this.#applied = undefined)); // The next sample tries again.
   }
 }

@@ -55,6 +55,8 @@ func (t *audioTrack) declare(encoded []byte) error {
 
 func (t *audioTrack) nextTime() int64 { return t.startTime + t.format.CalculateDuration(t.frameCount) }
 
+func (t *audioTrack) measureDrift(decodeTime int64) int64 { return decodeTime - t.nextTime() }
+
 func (t *audioTrack) addFrame(frame media.Frame) {
 	if t.format == nil {
 		return
@@ -64,11 +66,16 @@ func (t *audioTrack) addFrame(frame media.Frame) {
 	}
 	duration := t.format.CalculateDuration(1)
 	step := frame.DecodeTime - t.previousTime
+	// Drift is gradual, so a step of whole frames in steady timestamps is a loss.
+	followsHole := t.steadyCount >= driftFrameCount && !t.hasJitter && step >= 2*duration-steadyTolerance && t.measureDrift(t.previousTime+duration) > -duration/2
+	if frame.FollowsLoss = frame.FollowsLoss || followsHole; followsHole {
+		t.startTime, t.driftCount = t.startTime+(step+duration/2)/duration*duration-duration, 0
+	}
 	if t.steadyCount++; max(step-duration, duration-step) > steadyTolerance {
 		t.steadyCount = 0
 	}
 	t.previousTime, t.hasJitter = frame.DecodeTime, t.hasJitter || step < 0
-	switch drift := t.filterDrift(frame.DecodeTime - t.nextTime()); {
+	switch drift := t.filterDrift(t.measureDrift(frame.DecodeTime)); {
 	case drift <= -duration:
 		return
 	case drift >= duration:

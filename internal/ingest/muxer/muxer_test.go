@@ -111,6 +111,7 @@ func TestIrregularStreamsLoseNothing(t *testing.T) {
 		{name: "a frame every 3 s without audio", edits: []edit{keepOneFramePer(3 * second), removeAudio}},
 		{name: "audio pauses", edits: []edit{applyToAudio(applyBetween(3, 8, removeMessage))}, discontinuityCount: 1},
 		{name: "audio lacks 100 ms", edits: []edit{applyToAudio(applyBetween(3, 3.1, removeMessage))}, maxTimeError: 110 * millisecond, discontinuityCount: 1},
+		{name: "audio lacks one frame", edits: []edit{applyToAudio(applyBetween(3, 3.02, removeMessage))}, discontinuityCount: 1},
 		{name: "audio origin 5 s later", edits: []edit{applyToAudio(shiftTimestamp(5 * second))}, maxTimeError: 40 * millisecond, excludeLoss: applyToAudio(applyBetween(0, 0.01, removeMessage))},
 		{name: "audio origin 1 h earlier", edits: []edit{applyToAudio(shiftTimestamp(-3600 * second))}, maxTimeError: 40 * millisecond, excludeLoss: applyToAudio(applyBetween(0, 0.01, removeMessage))},
 		{name: "audio arrives 1 s late", edits: []edit{applyToAudio(delayArrival(second)), applyToAudio(applyFrom(18.9, removeMessage))}},

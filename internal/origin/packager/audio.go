@@ -10,7 +10,8 @@ import (
 // that ingest accepts, so audio that is only late is kept.
 const maxAudioLag = 1300 * media.Timescale / 1000
 
-// maxAudioHoleFrameCount is the number of frames by which a muxer corrects the drift of an audio clock. A longer hole is a loss.
+// maxAudioHoleFrameCount is the number of frames by which a muxer corrects the drift of an audio clock. A longer hole is a loss,
+// as is any that the frame after it declares.
 const maxAudioHoleFrameCount = 2
 
 // takeAudio removes and returns the audio of the part that ends at endTime. Browsers play only where every track has
@@ -21,7 +22,7 @@ func (s *session) takeAudio(endTime int64) []media.Frame {
 	for _, frame := range arrived {
 		if frame.DecodeTime >= s.audioStartTime {
 			// The interval from the previous frame's start includes that frame, and may be rounded.
-			if frame.DecodeTime-s.audioStartTime > (2*maxAudioHoleFrameCount+3)*int64(frame.Duration)/2 {
+			if frame.FollowsLoss || frame.DecodeTime-s.audioStartTime > (2*maxAudioHoleFrameCount+3)*int64(frame.Duration)/2 {
 				s.recordAudioLoss()
 			}
 			frames = append(s.appendSilence(frames, frame.DecodeTime), frame)

@@ -49,6 +49,7 @@ func (p *Packager) RecordBatch(frames []media.Frame, age time.Duration, now time
 		if newest.Track == media.AudioTrack {
 			continue
 		}
+		s.batchDate = newest.CaptureTime
 		offset := newest.CaptureTime.Add(s.declaredDelay.Duration + age).Sub(now)
 		if s.settlingTime.IsZero() {
 			// The batch was sent after the acceptance.

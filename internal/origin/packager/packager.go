@@ -188,7 +188,9 @@ func (p *Packager) AddFrame(entry uint64, frame *media.Frame, age time.Duration,
 	if isNew && frame.Track != media.AudioTrack {
 		previousDelay := s.sourceDelay.Duration
 		s.dateFrame(&added, now.Add(-age), now)
-		s.captureTime = now.Add(-age - s.sourceDelay.Duration)
+		if s.captureTime = now.Add(-age - s.sourceDelay.Duration); s.batchDate.After(frame.CaptureTime) {
+			s.captureTime = s.captureTime.Add(frame.CaptureTime.Sub(s.batchDate))
+		}
 		added.IsKeyframe = added.IsKeyframe && !p.IsSessionStale() // The frames before a session's first keyframe are dropped.
 		p.limits.advanceTo(now.Add(-s.sourceDelay.Duration))
 		p.endSegmentBeforeLoss(&added, s.sourceDelay.Duration-previousDelay, now)

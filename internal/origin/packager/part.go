@@ -29,7 +29,9 @@ func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
 			return false
 		}
 		leader = s.findLeader()
-		current = segment{startTime: s.cutTime, isIndependent: leader.frames[0].IsKeyframe}
+		if current = rule.startNextSegment(current, s.cutTime, &leader.frames[0]); s.isAtAnchor {
+			current.uncertainCount = 0
+		}
 	}
 	slowest, _ := s.presentRange()
 	frames := leader.frames

@@ -60,6 +60,8 @@ type session struct {
 	frameDates
 	// captureTime is that of the newest video frame, on this node's clock.
 	captureTime time.Time
+	// batchDate is that of the newest video frame in an ingest node's batch, the only one that has the declared delay.
+	batchDate time.Time
 	// These are the arrival times of the newest video frame, and of the newest keyframe.
 	lastArrivalTime, keyframeArrivalTime time.Time
 }

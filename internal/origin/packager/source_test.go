@@ -2,6 +2,7 @@ package packager_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,4 +71,32 @@ func TestBroadcastDoesNotStartWithFramesFromBeforeAForgottenEnd(t *testing.T) {
 	p, err := packager.New(packager.Config{MaxFirstFrameAge: time.Minute}, now)
 	require.NoError(t, err)
 	require.WithinDuration(t, now, addBacklog(t, p, 7, epoch, now, 0)[0].CaptureTime, time.Minute)
+}
+
+// Like an ingest node, each encoder sends batches of 200 ms. The second one's keyframe precedes the first one's last picture.
+func TestKeyframeAtTheStartOfABatchRepeatsNoPictureOfAnotherEncoder(t *testing.T) {
+	const batchFrameCount, sourceDelay = 6, 100 * time.Millisecond
+	for firstIndex, expectedCount := range map[int]int{27: 60, 30: 90} {
+		first := encoder.NewSession("shop", 1, epoch)
+		p, err := packager.New(packager.Config{}, epoch)
+		require.NoError(t, err)
+		for sessionIndex, session := range []encoder.Session{first, encoder.NewSession("shop", 2, first.CaptureTime(firstIndex))} {
+			format := session.Format()
+			format.Video = format.Video[:1]
+			require.NoError(t, p.StartSession(session.ID, format, session.CaptureTime(batchFrameCount-1).Add(sourceDelay)))
+			p.SetSourceDelay(media.SourceDelay{Duration: sourceDelay}, true)
+			for index := range 30 * (sessionIndex + 1) {
+				newest := session.BuildFrame(0, index-index%batchFrameCount+batchFrameCount-1)
+				p.RecordBatch([]media.Frame{newest}, 0, newest.CaptureTime.Add(sourceDelay))
+				require.NoError(t, p.AddFrame(uint64(index), new(session.BuildFrame(0, index)), 0, newest.CaptureTime.Add(sourceDelay)))
+			}
+		}
+		var frames []encoder.FrameInfo
+		for _, output := range p.TakeOutputs() {
+			frames, err = encoder.VerifyMedia(output.Record.PartPayload(0), frames)
+			require.NoError(t, err)
+		}
+		require.True(t, slices.IsSortedFunc(frames, func(a, b encoder.FrameInfo) int { return a.CaptureTime.Compare(b.CaptureTime) }))
+		require.Equal(t, expectedCount, len(frames))
+	}
 }

@@ -82,6 +82,7 @@ func (s *segment) visitFields(f *codec.Fields) {
 	codec.Int(f, 1, &s.startTime)
 	f.Bool(2, &s.isIndependent)
 	codec.Int(f, 3, &s.listedExcess)
+	codec.Bounded(f, 4, &s.uncertainCount, irregularSegmentCount)
 }
 
 func (r *rungState) visitFields(f *codec.Fields) {

@@ -52,6 +52,11 @@ func (t *audioTrack) appendFrames(frames []media.Frame, video *videoTrack, now t
 	return frames
 }
 
+// isOvertaking reports audio that is further ahead of the video than a sender's pacer explains.
+func (t *audioTrack) isOvertaking(video *videoTrack) bool {
+	return video.hasFrame && t.endTime-video.decodeTime > maxAudioLead/3
+}
+
 // getTimeout returns how long a missing packet is awaited. Without retransmission it can only have been reordered.
 func (t *audioTrack) getTimeout() time.Duration {
 	if t.AcceptsNACK {

@@ -22,6 +22,8 @@ import (
 const (
 	// TickInterval is the interval at which Tick is called.
 	TickInterval = 40 * time.Millisecond
+	// overdueReportInterval is that of the requests for a sender report while video is overdue.
+	overdueReportInterval = 100 * time.Millisecond
 	// localSSRC identifies the receiver, which sends no media.
 	localSSRC = 1
 )
@@ -156,8 +158,10 @@ func (r *Receiver) Tick(tickTime time.Time) (datagrams [][]rtcp.Packet) {
 			continue
 		}
 		report.Reports = append(report.Reports, track.buildReport(now))
-		if r.acceptsBitrate && !track.hasSenderReport() {
-			// Without this request of RFC 6051, a browser's first report takes up to 1 s for video and 4 s for audio.
+		// Only two reports can tell video that is lost without a trace from a still, while the audio waits for that answer.
+		isOverdue := track == &r.video.track && r.audio.isOvertaking(&r.video) && now-track.reportArrivalTime >= overdueReportInterval
+		if r.acceptsBitrate && (isOverdue || !track.hasSenderReport()) {
+			// Without this request of RFC 6051, a browser's next report takes up to 1 s for video and 4 s for audio.
 			compound = append(compound, &rtcp.RapidResynchronizationRequest{SenderSSRC: localSSRC, MediaSSRC: track.ssrc})
 		}
 		if missing := track.buffer.requestMissing(now, roundTrip+TickInterval/2); track.AcceptsNACK && len(missing) > 0 {

@@ -10,6 +10,10 @@ import (
 	"vaselka/internal/media"
 )
 
+// payloadLossTimeout is the time after which a sender whose reports count no further bytes has a still picture. It exceeds the
+// interval between its answers to requests for a keyframe.
+const payloadLossTimeout = 3 * repairTimeout
+
 // track is the part of video and audio that does not depend on the codec.
 type track struct {
 	TrackConfig
@@ -30,6 +34,11 @@ type track struct {
 	senderReport                      *rtcp.SenderReport
 	reportSendTime, reportArrivalTime time.Duration
 
+	// hasNewPayload reports a packet with a payload since the newest report. lossTime is the arrival time of the newest report
+	// that counted further bytes without one, while isPayloadLost.
+	hasNewPayload, isPayloadLost bool
+	lossTime                     time.Duration
+
 	// These count the packets that were not retransmitted, for the next receiver report.
 	reportedSequence              int64
 	receivedCount, totalLostCount int64
@@ -40,6 +49,9 @@ func newTrack(config TrackConfig, clockRate int64, statistics *Statistics) track
 }
 
 func (t *track) addPacket(packet *rtp.Packet, now time.Duration) {
+	if len(packet.Payload) > 0 {
+		t.hasNewPayload, t.isPayloadLost = true, false
+	}
 	if packet.PayloadType == t.RetransmissionType {
 		// The payload starts with the original sequence number, unless the packet is padding that probes the uplink.
 		if t.hasStarted && len(packet.Payload) >= 2 {
@@ -84,6 +96,15 @@ func (t *track) measureQueueDelay(now time.Duration) time.Duration {
 }
 
 func (t *track) addSenderReport(report *rtcp.SenderReport, sendTime, now time.Duration) {
+	if t.hasSenderReport() && report.SSRC == t.ssrc {
+		// The count of bytes excludes padding (RFC 3550 section 6.4.1), so a still that sends only padding loses none.
+		if int32(report.OctetCount-t.senderReport.OctetCount) > 0 && !t.hasNewPayload {
+			t.isPayloadLost, t.lossTime = true, now
+		} else if now-t.lossTime > payloadLossTimeout {
+			t.isPayloadLost = false
+		}
+		t.hasNewPayload = false
+	}
 	if !t.hasStarted || report.SSRC == t.ssrc {
 		t.senderReport, t.reportSendTime, t.reportArrivalTime = report, sendTime, now
 	}

@@ -33,7 +33,9 @@ type videoTrack struct {
 }
 
 // isWaiting reports that pictures are known to be on their way or lost, so the absence of frames is no still scene.
-func (t *videoTrack) isWaiting() bool { return t.needsKeyframe || len(t.buffer.slots) > 0 }
+func (t *videoTrack) isWaiting() bool {
+	return t.needsKeyframe || t.isPayloadLost || len(t.buffer.slots) > 0
+}
 
 func (t *videoTrack) appendFrames(frames []media.Frame) []media.Frame {
 	t.needsKeyframe = t.needsKeyframe || t.nextSequence != t.buffer.firstSequence
@@ -96,7 +98,7 @@ func (t *videoTrack) checkRepair(now, roundTrip time.Duration) (requestsKeyframe
 		t.buffer.discard(keyframeIndex)
 		return false
 	}
-	isNeeded := isOverdue || t.hasStarted && (t.needsKeyframe || t.isKeyframeRequested) && keyframeIndex < 0
+	isNeeded := isOverdue || t.hasStarted && (t.needsKeyframe || t.isKeyframeRequested || t.isPayloadLost) && keyframeIndex < 0
 	if !isNeeded || t.keyframeRequestTime > 0 && now-t.keyframeRequestTime < 2*timeout {
 		return false
 	}

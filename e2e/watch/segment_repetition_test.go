@@ -1,0 +1,64 @@
+//go:build e2e
+
+package watch
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/e2e/harness"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/node/launcher"
+)
+
+func TestNativeClientRepeatsNoSegmentOfAlmostASecond(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
+	channel := harness.CreateIngestChannel(t, cluster, "shop")
+	host := harness.StartFFmpeg(t, "-re -f lavfi -i testsrc2=size=256x144:rate=30.3"+harness.VideoOptions+" -g 30 -f flv rtmp"+channel.IngestPath)
+	edgeURL, err := url.Parse(channel.PlaybackURL)
+	require.NoError(t, err)
+	forwarder := httputil.NewSingleHostReverseProxy(edgeURL)
+	forwarder.ModifyResponse = func(response *http.Response) error {
+		response.Header = http.Header{"Cache-Control": {"no-store"}} // A cache would hide the repetition.
+		return nil
+	}
+	var requestedPaths sync.Map
+	var repeatCount atomic.Int32
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/" {
+			_, _ = fmt.Fprint(writer, `<!doctype html><video muted autoplay src="144p.m3u8"></video>`)
+			return
+		}
+		if _, isRepeated := requestedPaths.LoadOrStore(request.URL.Path, nil); isRepeated && strings.HasSuffix(request.URL.Path, ".m4s") {
+			repeatCount.Add(1)
+		}
+		clear(request.Header)
+		forwarder.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(proxy.Close)
+	page, err := browser.Start(t.Context())
+	require.NoError(t, err)
+	t.Cleanup(page.Close)
+	channel.WaitForPlaylist(t, "144p", "four segments", func(body string) bool { return strings.Count(body, "#EXTINF") >= 4 })
+	require.NoError(t, page.Navigate(t.Context(), proxy.URL))
+	for stallCount := 0; stallCount < 3 && repeatCount.Load() == 0; stallCount++ {
+		time.Sleep(1200 * time.Millisecond)
+		require.NoError(t, host.Command.Process.Signal(syscall.SIGSTOP))
+		time.Sleep(1100 * time.Millisecond)
+		require.NoError(t, host.Command.Process.Signal(syscall.SIGCONT))
+	}
+	require.Zero(t, repeatCount.Load(), "count of segments that were loaded again")
+}
