@@ -47,15 +47,6 @@ func countMatchingPictures(parts []harness.RecordedPart, isCounted func(media.Fr
 	return count
 }
 
-func TestKnownIssuePausedVideoThatPassesThroughCannotBeJoined(t *testing.T) {
-	t.Parallel()
-	var violation error
-	if !slices.ContainsFunc(recordStoppedVideo(t, " -c:v libx264 -bf 0", "rtmp", true)[20:], func(part harness.RecordedPart) bool { return part.IsIndependent }) {
-		violation = errors.New("4 s of parts have no keyframe")
-	}
-	harness.ExpectKnownIssue(t, "HANG-5", violation)
-}
-
 func TestKnownIssuePauseWithholdsReorderedH265Pictures(t *testing.T) {
 	t.Parallel()
 	var violation error

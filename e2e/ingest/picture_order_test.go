@@ -67,7 +67,7 @@ func multiplexMovie(t *testing.T, movie []byte, getArrivalTime func(media.Frame)
 	for _, output := range outputs[1:] {
 		video = append(video, slices.DeleteFunc(output.Frames, func(frame media.Frame) bool { return frame.Track != 0 })...)
 	}
-	return outputs[0].Format, video, second.TakeRepairCause()
+	return outputs[0].Format, video, second.TakeRepair().Cause
 }
 
 // muxBFrames multiplexes a recording with two B-frames. It returns the source's presentation times of the output pictures, in their

@@ -47,7 +47,7 @@ func TestVideoResumesAfterALossWithIntactPictures(t *testing.T) {
 		input := encodeCounter(t, 30, 5, options)
 		if input[41].FollowsLoss = true; name == "open GOP" {
 			// These losses are long enough for the order counts to wrap.
-			input[8].FollowsLoss, input[68].FollowsLoss, input[99].FollowsLoss = true, true, true
+			input[4].FollowsLoss, input[68].FollowsLoss, input[99].FollowsLoss = true, true, true
 		}
 		runWithEachFFmpeg(t, name, func(t *testing.T, executable string) {
 			outputs := transcodeWithOptions(t, transcodingOptions{executable: executable, maxOmittedDuration: media.Timescale}, input)

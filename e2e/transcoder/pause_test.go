@@ -61,7 +61,7 @@ const longGroupOptions = " -c:v libx264 -qp 10 -x264-params open-gop=1:b-adapt=0
 var codecOptions = map[string]string{
 	"H.264": x264Options + " -qp 10", "H.264 with B-frames": " -c:v libx264 -b_strategy 0 -sc_threshold 0 -qp 10 -g 600",
 	"H.265": x265Options + ":bframes=0:ref=3", "H.265 with B-frames": x265Options + ":b-adapt=0:bframes=3:keyint=600",
-	"VP8": " -c:v libvpx -deadline realtime -b:v 1M -qmax 4 -error-resilient 1",
+	"H.264 with 8 B-frames": longGroupOptions, "VP8": " -c:v libvpx -deadline realtime -b:v 1M -qmax 4 -error-resilient 1",
 }
 
 // The first pause is short, and the second lasts 5 s, over 300 pictures after the keyframe. The video ends just after that.
@@ -89,7 +89,7 @@ func TestStoppedVideoHoldsTheHostsLastPictureAtOnce(t *testing.T) {
 		}
 		longTerm[index].Data = data
 	}
-	videos := map[string][]inputFrame{"H.265 with long-term references": longTerm, "H.264 with 8 B-frames": encodeCounter(t, 30, 1, longGroupOptions)}
+	videos := map[string][]inputFrame{"H.265 with long-term references": longTerm}
 	for name, options := range codecOptions {
 		videos[name] = encodeCounter(t, 30, 1, options)
 	}

@@ -21,9 +21,6 @@ import (
 // is asked to reconnect, which discards the backlog.
 const reconnectDelay = 3 * time.Second
 
-// repairReportDuration is how long health reports video that pass-through has dropped.
-const repairReportDuration = 30 * time.Second
-
 // errEndOfBroadcast is returned by a source whose host has ended the show, and will not reconnect.
 var errEndOfBroadcast = fmt.Errorf("the host ended the broadcast: %w", io.EOF)
 
@@ -64,10 +61,8 @@ type host struct {
 	// encodesLive reports that the encoder's lookahead delays the stream, which it does not for a recording.
 	encodesLive bool
 	// report holds the fields that describe the transcoder.
-	report status.Ingest
-	// repairCause is the newest reason for which pass-through has dropped video, at repairTime.
-	repairCause string
-	repairTime  time.Time
+	report  status.Ingest
+	repairs repairState
 }
 
 // publishHost publishes a host's stream until reading or publishing fails.
@@ -99,7 +94,12 @@ func (s *Server) publishHost(ctx context.Context, h *host) (err error) {
 		s.Logger.Info("passing the stream through", "channel", h.encoder.channel, "cause", err)
 		h.recordPassThrough(err)
 	}
-	return s.publishSource(ctx, h.encoder, h)
+	if s.Transcoders == nil {
+		return s.publishSource(ctx, h.encoder, h)
+	}
+	source := &repairingSource{host: h, config: transcoder.Config{Pool: s.Transcoders, Channel: h.encoder.channel, Logger: s.Logger, OnThumbnail: func([]byte) {}}}
+	defer source.stopRepair()
+	return s.publishSource(ctx, h.encoder, source)
 }
 
 func (h *host) Format() media.Format { return h.input.format }
@@ -143,12 +143,6 @@ func (h *host) isSourceDelayMeasured() bool {
 	return h.classifier.SelectSourceDelay().IsMeasured
 }
 
-func (h *host) recordRepairCause(cause string) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.repairCause, h.repairTime = cause, time.Now()
-}
-
 func (h *host) recordPassThrough(cause error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -171,9 +165,7 @@ func (h *host) buildReport() *status.Ingest {
 	}
 	report.UplinkDelaySeconds, report.SRTLatencySeconds = h.classifier.QueueDelay().Seconds(), h.retransmissionWait.Seconds()
 	report.SourceDelaySeconds, report.IsSourceDelayMeasured = sourceDelay.Duration.Seconds()+report.TranscoderDelaySeconds, sourceDelay.IsMeasured
-	if time.Since(h.repairTime) < repairReportDuration {
-		report.RepairProblem = h.repairCause + ", which a stream that passes through cannot repair; have it transcoded"
-	}
+	h.repairs.fillReport(&report)
 	h.intervals.fillReport(&report, h.backlog.pauses)
 	return &report
 }

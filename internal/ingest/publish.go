@@ -127,8 +127,8 @@ func (p *publishedStream) publishResult(ctx context.Context, operation func(now 
 	if p.err == nil {
 		p.err = operation(time.Now())
 	}
-	if cause := p.muxer.TakeRepairCause(); cause != "" {
-		p.host.recordRepairCause(cause)
+	if repair := p.muxer.TakeRepair(); repair.Cause != "" {
+		p.host.repairs.addRequest(repairRequest{repair, p.config.Format.Ladder()})
 	}
 	for _, output := range p.muxer.TakeOutputs() {
 		if p.err == nil && output.Format != nil {

@@ -15,6 +15,8 @@ const (
 	backlogQuietPeriod = 500 * time.Millisecond
 	// minVideoPause is the duration of audio without a picture, in ticks, that counts as a pause of the video.
 	minVideoPause = media.Timescale / 2
+	// The least lead of the audio over leadWindow is that without bursts. The video's timestamps have stood still if it grows by minLeadChange.
+	leadWindow, minLeadChange = media.Timescale * 6 / 5, media.Timescale * 4 / 5
 )
 
 var errAbandoned = native.NewRefusal(native.ReasonUnavailable, "the stream ended while the ingest node was paused")
@@ -27,11 +29,23 @@ type backlogReader struct {
 	// pendingReads is the rest of a backlog. dueTime is that of the newest read, or zero if that has its true arrival time.
 	pendingReads []backlogRead
 	dueTime      time.Time
+	// videoShift is added to the video's timestamps. It is the time for which they stood still in the discarded frames.
+	videoShift int64
 }
 
 // readLiveFrames returns the source's next frames. The arrival of the first ones decides the stream's dates, and
 // after a pause it says nothing about their age. The backlog is then read to its end, and only its last keyframe interval kept.
 func (h *host) readLiveFrames() ([]media.Frame, error) {
+	frames, err := h.skipBacklog()
+	for index := range frames {
+		if frames[index].Track != media.AudioTrack {
+			frames[index].DecodeTime += h.backlog.videoShift
+		}
+	}
+	return frames, err
+}
+
+func (h *host) skipBacklog() ([]media.Frame, error) {
 	reader := &h.backlog
 	if reader.dueTime = (time.Time{}); len(reader.pendingReads) > 0 {
 		return reader.takePendingRead(), nil
@@ -48,6 +62,9 @@ func (h *host) readLiveFrames() ([]media.Frame, error) {
 		if frames, err = h.source.ReadFrames(); err != nil {
 			return nil, errAbandoned
 		}
+	}
+	if change := backlog.keptLead.ticks - backlog.firstLead.ticks; backlog.firstLead.isKnown && backlog.keptLead.isKnown && change > minLeadChange {
+		reader.videoShift += change
 	}
 	reader.liveTime = time.Now()
 	reader.pendingReads = backlog.listReads(reader.liveTime)
@@ -73,6 +90,21 @@ type pauseBacklog struct {
 	audioTime, audioDuration int64
 	// videoTime and videoDuration describe the first video track in the same way.
 	videoTime, videoDuration int64
+	hasAudio, hasVideo       bool
+	// firstLead is that of the first leadWindow of video, and keptLead that of reads.
+	firstLead, keptLead audioLead
+}
+
+// audioLead is the least difference of the newest audio timestamp to that of a picture.
+type audioLead struct {
+	ticks   int64
+	isKnown bool
+}
+
+func (l *audioLead) addSample(ticks int64) {
+	if !l.isKnown || ticks < l.ticks {
+		*l = audioLead{ticks, true}
+	}
 }
 
 type backlogRead struct {
@@ -89,7 +121,7 @@ func (b *pauseBacklog) addFrames(frames []media.Frame, now time.Time) (isDrained
 		return frame.Track != media.AudioTrack && frame.IsKeyframe && media.TicksToDuration(frame.DecodeTime-b.keyframeTime).Abs() > media.PartTarget
 	}
 	if index := slices.IndexFunc(frames, isNewKeyframe); index >= 0 {
-		b.reads, b.size, b.keyframeTime = nil, 0, frames[index].DecodeTime
+		b.reads, b.size, b.keyframeTime, b.keptLead = nil, 0, frames[index].DecodeTime, audioLead{}
 	} else if b.size > maxLeadInSize {
 		b.reads, b.size = nil, 0
 	}
@@ -101,9 +133,16 @@ func (b *pauseBacklog) addFrames(frames []media.Frame, now time.Time) (isDrained
 		case 0:
 			b.recordGain(&b.videoOriginTime, frame.DecodeTime, now)
 			b.videoTime, b.videoDuration = frame.DecodeTime, b.videoDuration+measureStep(b.videoTime, frame.DecodeTime)
+			if b.hasVideo = true; b.hasAudio {
+				b.keptLead.addSample(b.audioTime - b.videoTime)
+			}
 		case media.AudioTrack:
 			b.recordGain(&b.audioOriginTime, frame.DecodeTime, now)
-			b.audioTime, b.audioDuration, read.hasAudio = frame.DecodeTime, b.audioDuration+measureStep(b.audioTime, frame.DecodeTime), true
+			b.audioTime, b.audioDuration = frame.DecodeTime, b.audioDuration+measureStep(b.audioTime, frame.DecodeTime)
+			b.hasAudio, read.hasAudio = true, true
+		}
+		if b.hasAudio && b.hasVideo && b.videoDuration <= leadWindow {
+			b.firstLead.addSample(b.audioTime - b.videoTime)
 		}
 	}
 	if read.audioDuration, read.videoDuration = b.audioDuration, b.videoDuration; len(frames) > 0 {

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/ingest/classifier"
 	"vaselka/internal/media"
 	"vaselka/internal/media/avc"
 )
@@ -88,6 +89,9 @@ func TestVideoPauseInABacklogKeepsTheTimesOfBothTracks(t *testing.T) {
 		nodePause, keyframeInterval := drawDuration("nodePause", 25, 425), drawDuration("keyframeInterval", 25, 200)
 		pauseStart, pauseDuration := drawDuration("pauseStart", 1, 100), drawDuration("pauseDuration", 0, 500)
 		speed := time.Duration(rapid.SampledFrom([]int{3, 30, 1000}).Draw(t, "speed"))
+		videoOrigin := rapid.SampledFrom([]time.Duration{0, -time.Hour, time.Hour}).Draw(t, "videoOrigin")
+		// Timestamps that stand still for a shorter time are believed.
+		standsStill := rapid.Bool().Draw(t, "standsStill") && pauseDuration > 1500*time.Millisecond
 		audioPacketDuration := time.Duration(rapid.IntRange(1, 8).Draw(t, "audioPacketFrameCount")) * audioInterval
 		rapid.SyncTest(t, func(t *rapid.T) {
 			startTime, source := time.Now(), &scheduledSource{}
@@ -101,6 +105,7 @@ func TestVideoPauseInABacklogKeepsTheTimesOfBothTracks(t *testing.T) {
 					elapsed += pauseDuration
 				}
 				source.addFrame(0, header, elapsed, calculateArrivalTime(elapsed))
+				source.frames[len(source.frames)-1].DecodeTime = media.DurationToTicks(videoOrigin + map[bool]time.Duration{true: videoTime, false: elapsed}[standsStill])
 			}
 			for elapsed := time.Duration(0); elapsed < streamDuration; elapsed += audioInterval {
 				source.addFrame(media.AudioTrack, "audio", elapsed, calculateArrivalTime(elapsed.Truncate(audioPacketDuration)+audioPacketDuration))
@@ -121,6 +126,12 @@ func TestVideoPauseInABacklogKeepsTheTimesOfBothTracks(t *testing.T) {
 						dateErrors = append(dateErrors, frame.CaptureTime.Sub(startTime)+media.AssumedSourceDelay-elapsed)
 					}
 				}
+			}
+			if videoOrigin != 0 || standsStill {
+				// Only arrivals relate the tracks, and the last frames show how well they are synchronized.
+				shifts = shifts[len(shifts)-20:]
+				require.Less(t, slices.Max(shifts)-slices.Min(shifts), audioPacketDuration+2*pictureInterval+media.TicksToDuration(classifier.MaxJitter))
+				return
 			}
 			require.Less(t, slices.Max(shifts)-slices.Min(shifts), time.Millisecond, "range of the timestamps' shifts")
 			require.Equal(t, int((streamDuration-audioTimes[0])/audioInterval)+1, len(audioTimes), "count of audio frames")

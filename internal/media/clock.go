@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"time"
 
 	"vaselka/internal/media/codec"
@@ -28,7 +29,7 @@ const (
 // SourceDelay is the time from the capture of a frame to its arrival.
 type SourceDelay struct {
 	Duration time.Duration
-	// IsMeasured reports that Duration comes from the encoder's clock, and not from a setting.
+	// IsMeasured reports that Duration comes from the encoder's clock, and not from a setting or an estimate.
 	IsMeasured bool
 }
 
@@ -49,6 +50,9 @@ type CaptureClock struct {
 	isMeasured           bool
 	// isMeasurementFinal reports that one of the two clocks has stepped, so that their difference measures nothing more.
 	isMeasurementFinal bool
+	// ambiguousDelay, unless it is 0, is the queue delay above which a pause of the timestamps and a step of the encoder's clock
+	// explain the newest jump between them equally well. Dates are estimates until the delay falls to it.
+	ambiguousDelay time.Duration
 
 	// skew is how far this node's clock is ahead of the one that dates are on. It is 0 on the node that started the clock.
 	skew          time.Duration
@@ -75,9 +79,9 @@ func (c *CaptureClock) Observe(timestamp int64, encoderTime, arrivalTime time.Ti
 	delay := c.queueDelay + elapsed - step
 	if jump := encoderTime.Sub(c.encoderTime) - step; !encoderTime.IsZero() && !c.encoderTime.IsZero() && jump.Abs() > maxClockError {
 		if c.isTimestampJump(jump, delay) {
-			delay -= jump
-		} else {
-			c.isMeasurementFinal = true
+			delay, c.ambiguousDelay = delay-jump, maxClockError/2
+		} else if c.isMeasurementFinal = true; jump > 0 {
+			c.ambiguousDelay = min(cmp.Or(c.ambiguousDelay, jump), jump-maxClockError/2)
 		}
 	}
 	skewChange := c.updateSkew(delay, max(elapsed, 0))
@@ -86,7 +90,9 @@ func (c *CaptureClock) Observe(timestamp int64, encoderTime, arrivalTime time.Ti
 	if delay > maxClockError {
 		drift = max(elapsed, 0) / queuedDriftDivisor
 	}
-	c.queueDelay = max(delay-drift, 0)
+	if c.queueDelay = max(delay-drift, 0); c.queueDelay <= c.ambiguousDelay {
+		c.ambiguousDelay = 0
+	}
 	c.Rebase(timestamp, arrivalTime)
 	c.encoderTime = encoderTime
 	c.measureSourceDelay()
@@ -161,7 +167,7 @@ func (c *CaptureClock) QueueDelay() time.Duration { return c.queueDelay }
 // SelectSourceDelay returns the source delay without queueing: the measured one, or else declared.
 func (c *CaptureClock) SelectSourceDelay(declared SourceDelay) SourceDelay {
 	if c.isMeasured {
-		return SourceDelay{Duration: max(c.measuredDelay, 0), IsMeasured: true}
+		return SourceDelay{Duration: max(c.measuredDelay, 0), IsMeasured: c.ambiguousDelay == 0}
 	}
 	return declared
 }
@@ -189,6 +195,7 @@ func (c *CaptureClock) VisitFields(f *codec.Fields) {
 	f.Date(6, &c.encoderTime)
 	f.Date(7, &c.measurementStartTime)
 	f.Bool(8, &c.isMeasurementFinal)
+	codec.Int(f, 9, &c.ambiguousDelay)
 	if f.IsDecoding() && dueNanoseconds != 0 {
 		c.dueTime, c.isSkewUnknown = time.Unix(0, dueNanoseconds), true
 	}

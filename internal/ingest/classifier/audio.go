@@ -37,17 +37,21 @@ type audioTrack struct {
 	holeStartTime, holeEndTime int64
 }
 
+// measureAudio returns the duration of a frame, if it is usable audio.
+func (c *Classifier) measureAudio(frame *media.Frame) (duration int64, isUsable bool) {
+	if duration = int64(frame.Duration); c.audio.format != nil {
+		duration = c.audio.format.CalculateDuration(1)
+	}
+	return duration, frame.Track == media.AudioTrack && c.format.HasAudio() && len(frame.Data) > 0 && len(frame.Data) <= maxAudioFrameSize
+}
+
 // selectAudio returns copies of the usable audio frames of a read.
 func (c *Classifier) selectAudio(frames []media.Frame) (selected []media.Frame) {
-	track := &c.audio
 	for _, frame := range frames {
-		if frame.Track != media.AudioTrack || !c.format.HasAudio() || len(frame.Data) == 0 || len(frame.Data) > maxAudioFrameSize {
-			continue
+		if duration, isUsable := c.measureAudio(&frame); isUsable {
+			frame.FollowsLoss, frame.CaptureTime, frame.Duration, frame.Data = false, time.Time{}, uint32(duration), bytes.Clone(frame.Data)
+			selected, c.audio.readDuration = append(selected, frame), c.audio.readDuration+duration
 		}
-		if frame.FollowsLoss, frame.CaptureTime, frame.Data = false, (time.Time{}), bytes.Clone(frame.Data); track.format != nil {
-			frame.Duration = uint32(track.format.CalculateDuration(1))
-		}
-		selected, track.readDuration = append(selected, frame), track.readDuration+int64(frame.Duration)
 	}
 	return selected
 }
@@ -75,7 +79,12 @@ func (c *Classifier) addAudio(frames []media.Frame) {
 func (c *Classifier) outputAudio() {
 	track, newest := &c.audio, &c.audio.pending[len(c.audio.pending)-1]
 	if !track.hasStarted && !c.isNearVideo(newest.DecodeTime+c.timeline.shift) {
-		track.originShift = c.timeline.videoTime - newest.DecodeTime - c.timeline.shift
+		// Audio may have continued since the newest picture.
+		lead := min(c.now-c.timeline.arrivalTime, int64(len(track.pending)-1)*int64(newest.Duration))
+		if picture := c.video[0].latest; picture.audioDuration > 0 {
+			lead = track.receivedDuration + track.readDuration - picture.audioDuration // The tracks are interleaved.
+		}
+		track.originShift = c.timeline.videoTime + lead - newest.DecodeTime - c.timeline.shift
 	}
 	hasVideo := slices.ContainsFunc(c.video, func(video *videoTrack) bool { return video.isDecodable })
 	for _, frame := range track.pending {
@@ -96,7 +105,10 @@ func (c *Classifier) outputAudio() {
 	track.pending = slices.Delete(track.pending, 0, len(track.pending))
 }
 
-func (c *Classifier) hasRecentPicture() bool { return c.now-c.timeline.arrivalTime <= MaxJitter }
+// hasRecentPicture reports that the video's time shows where audio that arrives now belongs.
+func (c *Classifier) hasRecentPicture() bool {
+	return c.now-c.timeline.arrivalTime <= MaxJitter && !slices.ContainsFunc(c.video, func(video *videoTrack) bool { return video.isBehind && video.isDecodable })
+}
 
 // isAudioLate reports a frame that is too far behind the video to be played, and that may be part of a backlog which catches
 // up. Shifting it would play it with the pictures of another time.

@@ -104,6 +104,19 @@ func (t *videoTrack) countMissing(group []picture) (count int64, isKnown bool) {
 	}
 }
 
+// lacksFirstBFrames reports counts that are unevenly spaced, or wider than any encoder's, while their step is unknown.
+func (t *videoTrack) lacksFirstBFrames(group []picture) bool {
+	const maxCountStep = 2
+	if first := &group[0]; t.countStep != 0 || first.isSequential || first.order.IsReset || first.order.Kind != bitstream.OrderCounted {
+		return false
+	}
+	step := int64(maxCountStep)
+	for index := range group {
+		step = min(step, maxCountStep-(group[index].order.Count-t.closedCount)%maxCountStep)
+	}
+	return group[0].order.Count-t.closedCount > step*int64(len(group))
+}
+
 // findGroup returns the pending pictures of the oldest group, and whether no further one can belong to it.
 func (t *videoTrack) findGroup() (group []picture, isClosed bool) {
 	length := 1
@@ -123,12 +136,12 @@ func (c *Classifier) releasePictures(t *videoTrack, isFinal bool) {
 		switch {
 		case isLast && !isFinal && c.mayPictureContinue(t):
 			return
-		case missingCount > 0 && !t.hasHoles && (isLast && isFinal || !isLast && t.pending[len(group)].order.IsReset):
+		case !t.hasHoles && (isLast && isFinal || !isLast && t.pending[len(group)].order.IsReset) && (missingCount > 0 || t.lacksFirstBFrames(group)):
 			// The B-frames are lost, or the encoder has discarded them.
 			c.dropPictures(t, len(group))
 		case !isClosed && !isFinal:
 			isSlow := (int64(len(group))+missingCount)*t.frameInterval > maxGroupWait
-			if len(group) > t.outputCount && (isSlow || c.hasPaused(t) && t.decodeTime <= t.displayed.decodeTime+MaxOverlap+t.frameInterval) {
+			if len(group) > t.outputCount && (isSlow || c.isPauseStarting(t, &group[0])) {
 				c.outputPictures(t, group, false, false)
 			}
 			return

@@ -100,10 +100,11 @@ func (c *Classifier) canPause(t *videoTrack) bool {
 		c.timeline.videoTime-max(t.latestTime-t.reorderDelay, t.displayed.decodeTime) <= max(maxRungLag, 2*t.frameInterval)
 }
 
-// hasPaused reports a pause that is certain.
-func (c *Classifier) hasPaused(t *videoTrack) bool {
+// isPauseStarting reports a pause that would take the time of an incomplete group. A provisional one only delays a group that ends within it.
+func (c *Classifier) isPauseStarting(t *videoTrack, last *picture) bool {
 	decodeTime, isCertain := c.calculatePauseEnd(t)
-	return isCertain && decodeTime-t.decodeTime >= minPauseStep && c.canPause(t)
+	return decodeTime-t.decodeTime >= minPauseStep && t.decodeTime <= t.displayed.decodeTime+MaxOverlap+t.frameInterval && c.canPause(t) &&
+		(isCertain || last.hostTime+t.shift-t.reorderDelay > decodeTime+MaxJitter)
 }
 
 func (c *Classifier) detectPause(t *videoTrack) {
@@ -136,7 +137,7 @@ func (t *videoTrack) isLate(presentationTime int64) bool {
 // isResumedLate reports whether next continues the track's timestamps at a time that a pause has covered.
 func (t *videoTrack) isResumedLate(next *picture) bool {
 	mappedTime := next.hostTime + t.shift
-	return t.hasStarted && t.isLate(mappedTime) && mappedTime >= t.latestTime-MaxJitter
+	return t.hasStarted && t.isLate(mappedTime) && mappedTime > t.latestTime
 }
 
 // revokePause reports whether next shows that a silence was a stall, and not the pause that was output. All video is then lost up to a
@@ -191,7 +192,9 @@ func (c *Classifier) checkProgress(t *videoTrack, mappedTime int64, arrived arri
 			return 0, false
 		}
 		if isStuck = lag > minShiftedLag || t.isLate(mappedTime); isStuck {
-			mappedTime = max(liveTime, t.outputTime)
+			// The audio measures the pause better than arrivals do, unless it comes in bursts.
+			audioTime := t.onTime.decodeTime + t.reorderDelay + arrived.audioDuration - t.onTime.audioDuration
+			mappedTime = max(min(audioTime, liveTime+minShiftedLag), t.outputTime)
 		}
 	}
 	t.isBehind, t.onTime = false, progress{min(mappedTime-t.reorderDelay, c.calculateDueTime(arrived)+MaxJitter), arrived}

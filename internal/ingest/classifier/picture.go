@@ -12,7 +12,7 @@ import (
 // maxPrefixSize bounds the NAL units that wait for a slice.
 const maxPrefixSize = 64 << 10
 
-// arrival holds the time at which a picture arrived, the duration of all audio before its read, and that of the audio in it.
+// arrival holds the time at which a picture arrived, the duration of all audio before it, and that of the audio after it in its read.
 type arrival struct{ arrivalTime, audioDuration, readDuration int64 }
 
 // picture is a frame that has the host's times.
@@ -63,7 +63,11 @@ func (t *videoTrack) declareCoding(declared *media.VideoTrack) {
 
 // addVideo queues the pictures of one track that a decoder can use.
 func (c *Classifier) addVideo(t *videoTrack, frames []media.Frame) {
+	arrived := arrival{c.now, c.audio.receivedDuration, c.audio.readDuration}
 	for _, frame := range frames {
+		if duration, isUsable := c.measureAudio(&frame); isUsable {
+			arrived.audioDuration, arrived.readDuration = arrived.audioDuration+duration, arrived.readDuration-duration
+		}
 		if frame.Track != t.index {
 			continue
 		}
@@ -89,7 +93,7 @@ func (c *Classifier) addVideo(t *videoTrack, frames []media.Frame) {
 			c.extendPicture(t, units, !content.StartsPicture)
 		default:
 			frame.IsKeyframe, t.awaitsField = content.IsRandomAccess, order.IsField && countPictureStarts(t.codec, units) < 2
-			c.startPicture(t, frame, units, order)
+			c.startPicture(t, picture{Frame: frame, arrival: arrived, order: order}, units)
 		}
 	}
 }
@@ -112,8 +116,8 @@ func (c *Classifier) recordLoss(t *videoTrack) {
 	}
 }
 
-func (c *Classifier) startPicture(t *videoTrack, frame media.Frame, units [][]byte, order bitstream.Order) {
-	added := picture{Frame: frame, arrival: arrival{c.now, c.audio.receivedDuration, c.audio.readDuration}, order: order}
+func (c *Classifier) startPicture(t *videoTrack, added picture, units [][]byte) {
+	frame := added.Frame
 	added.hostTime, added.FollowsLoss = frame.DecodeTime+int64(frame.CompositionOffset), t.hasKeyframe && !t.isDecodable
 	t.hasWholePictures = t.hasKeyframe && !t.hasSplitPictures
 	if t.isDropping = !t.isDecodable && !frame.IsKeyframe || !c.orderPicture(t, &added); t.isDropping {

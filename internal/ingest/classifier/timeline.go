@@ -52,7 +52,7 @@ type timeMapping struct {
 // videoMapping maps a track's pictures in the order of presentation, as if they had arrived in that order.
 type videoMapping struct {
 	timeMapping
-	// latest is the arrival of the picture of latestTime, and batchDuration that of the read that it ended.
+	// latest is the arrival of the picture of latestTime, and batchDuration that of the MP4 fragment that it ended.
 	latest        arrival
 	batchDuration int64
 	// outputTime is the highest presentation time of a picture or pause. groupStartTime is that of the picture before the newest group.
@@ -77,6 +77,9 @@ func (c *Classifier) calculateLiveEdge() int64 {
 
 // calculateDueTime returns the highest decode time that can have been due at an earlier arrival.
 func (c *Classifier) calculateDueTime(arrived arrival) int64 {
+	if !c.clock.HasStarted() {
+		return c.timeline.videoTime
+	}
 	return c.calculateLiveEdge() - (c.now - arrived.arrivalTime)
 }
 
@@ -184,13 +187,13 @@ func (c *Classifier) mapPicture(t *videoTrack, next *picture, arrived arrival, m
 	expectedTime, liveTime := t.latestTime+min(t.frameInterval, MaxJitter), t.onTime.advance(arrived)+t.reorderDelay
 	isRepeated := ownTime < t.latestTime+millisecond && missingDuration == 0
 	switch {
-	case isRepeated && t.isRepeated && ownTime >= t.latestTime-MaxJitter:
+	case isRepeated && t.isRepeated && ownTime >= t.latestTime-MaxJitter && !t.isLate(ownTime):
 		// The timestamps stand still, so only arrivals show the time. The track returns to the shared shift if they catch up.
 		t.shift = t.latestTime + min(max(arrived.arrivalTime-t.latest.arrivalTime, MinPictureInterval), MaxJitter) - hostTime
 	case t.shift != line.shift && !isRepeated && sharedTime >= t.latestTime-MaxJitter &&
 		(min(abs(sharedTime-expectedTime), abs(sharedTime-liveTime)) <= MaxJitter || sharedTime <= expectedTime+minForwardJump && ownTime > expectedTime+minForwardJump):
 		t.shift = line.shift
-	case ownTime < t.latestTime-MaxJitter-missingDuration, removesJumps && c.isPictureEarly(t, next, next.arrival, t.latestTime, ownTime):
+	case ownTime < t.latestTime-MaxJitter-missingDuration, isRepeated && t.isLate(ownTime), removesJumps && c.isPictureEarly(t, next, next.arrival, t.latestTime, ownTime):
 		if t.shift == line.shift || !c.isNearVideo(sharedTime-t.reorderDelay) {
 			// Time that passed without a frame is kept, and the jitter of arrivals is not.
 			line.shift = max(expectedTime, t.pauseTime, t.latestTime+arrived.arrivalTime-t.latest.arrivalTime-MaxJitter-t.batchDuration) - hostTime
@@ -213,7 +216,7 @@ func (c *Classifier) mapPicture(t *videoTrack, next *picture, arrived arrival, m
 		t.outputTime = max(mappedTime, t.outputTime+max(interval, MinPictureInterval)+missingDuration/catchUpSpeed)
 		next.presentationTime = t.outputTime
 	}
-	if t.batchDuration = min(t.batchDuration+t.frameInterval, maxTrackLag); arrived.arrivalTime != t.latest.arrivalTime {
+	if t.batchDuration = min(t.batchDuration+t.frameInterval, maxTrackLag); arrived.arrivalTime != t.latest.arrivalTime || next.Duration == 0 {
 		t.batchDuration = 0
 	}
 	if t.latestTime, t.latest = mappedTime, arrived; mappedTime > t.pauseTime {

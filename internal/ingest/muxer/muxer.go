@@ -30,6 +30,8 @@ const (
 	maxRecoveryDuration = 10_000 * millisecond
 	// maxStopDuration is how long other tracks continue without one before that leaves the session.
 	maxStopDuration = 4000 * millisecond
+	// repairLead is the time that a transcoder gets for its start, while the video can still be published without it.
+	repairLead = 1000 * millisecond
 )
 
 // ErrUnjoinable is the error for a stream that a viewer can decode only from its start.
@@ -153,12 +155,28 @@ func (m *Muxer) Flush() error {
 	return m.releaseFrames(true)
 }
 
-// TakeRepairCause returns why the video since the previous call needs a transcoder, or nothing. Most such video is dropped.
-func (m *Muxer) TakeRepairCause() (cause string) {
+// Repair says why video needs a transcoder.
+type Repair struct {
+	// Cause is empty if none is needed.
+	Cause string
+	// IsLost reports that the muxer has dropped video for it.
+	IsLost bool
+	// StartTime is the presentation time from which a transcoder should replace the video.
+	StartTime int64
+}
+
+// TakeRepair returns the repair that the video since the previous call needs.
+func (m *Muxer) TakeRepair() (repair Repair) {
 	for _, track := range m.video {
-		cause, track.repairCause = cmp.Or(cause, track.repairCause), ""
+		if repair.IsLost = repair.IsLost || track.lossCause != "" && track.repairCause != ""; !track.isLost {
+			track.lossCause = ""
+		}
+		repair.Cause, repair.StartTime, track.repairCause = cmp.Or(repair.Cause, track.repairCause), max(repair.StartTime, track.presentationTime+1), ""
 	}
-	return cause
+	if !repair.IsLost {
+		repair.StartTime += repairLead
+	}
+	return repair
 }
 
 // hasEnded reports whether a new session must omit the track, so that the packager gives its rung the nearest other one.

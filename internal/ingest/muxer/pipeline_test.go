@@ -94,7 +94,8 @@ type pipeline struct {
 	nextEntry  uint64
 	records    []*media.Record
 	// classified holds the classifier's output.
-	classified  []media.Frame
+	classified []media.Frame
+	// repairCause is that of the newest loss that a transcoder would have avoided.
 	repairCause string
 	// pictures holds the muxer's output for the first rung.
 	pictures []media.Frame
@@ -148,7 +149,9 @@ func (p *pipeline) multiplexOutputs() error {
 			return err
 		}
 	}
-	p.repairCause = cmp.Or(p.repairCause, p.muxer.TakeRepairCause())
+	if repair := p.muxer.TakeRepair(); repair.IsLost {
+		p.repairCause = repair.Cause
+	}
 	return nil
 }
 

@@ -3,6 +3,7 @@ package muxer_test
 import (
 	"cmp"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +14,8 @@ import (
 	"vaselka/internal/media"
 )
 
-// Frames arrive in real time, so every picture is stored once and in order whatever its timestamp says.
+// Frames arrive in real time, so every picture is stored once and in order whatever its timestamp says. Only a timestamp
+// within a pause that has been published is believed at the cost of its picture, which is then a marked loss.
 func TestAnyTimestampsLoseNoPicture(t *testing.T) {
 	shifts := rapid.OneOf(rapid.Int64Range(-3*second, 3*second), rapid.Int64Range(-media.MaxDecodeTime, media.MaxDecodeTime), rapid.Int64())
 	rapid.Check(t, func(t *rapid.T) {
@@ -35,6 +37,12 @@ func TestAnyTimestampsLoseNoPicture(t *testing.T) {
 		messages := editMessages(buildMessages(1, 10*second), edits...)
 		p, err := runPipeline(t, messages)
 		require.NoError(t, err)
+		if slices.ContainsFunc(p.classified, func(frame media.Frame) bool { return frame.IsLate }) {
+			require.Less(t, len(editMessages(slices.Clone(messages), applyToAudio(removeMessage))), 300, "count of pictures that were sent")
+			require.NotEmpty(t, p.repairCause)
+			p.checkMarks(messages)
+			return
+		}
 		stored := p.readStoredFrames()
 		var previousTime int64
 		for _, m := range messages {

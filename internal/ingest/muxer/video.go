@@ -18,15 +18,17 @@ const (
 	maxFrameDuration, minFrameDuration = 2 * skipDuration, classifier.MinPictureInterval
 	// maxFillDuration bounds the skip pictures between two frames. A longer interval is a loss.
 	maxFillDuration = 10_000 * millisecond
-	// maxStillDuration bounds a pause. Its keyframe has left the playlist by then, so nobody can join it.
-	maxStillDuration = 15_000 * millisecond
+	// Viewers can join only at a keyframe, so a pause needs a repair after maxJoinableDuration. It becomes a loss after
+	// maxStillDuration, when its keyframe has left the playlist.
+	maxJoinableDuration, maxStillDuration = 3000 * millisecond, 15_000 * millisecond
 	// maxGroupDuration keeps the wait for a reorder group within the packager's loss timeout.
 	maxGroupDuration = 1300 * millisecond
 	// maxReorderDelay bounds the time by which decode times precede presentation times.
 	maxReorderDelay = 600 * millisecond
-	// WebKit starts no video with B-frames whose pictures are over maxReorderedInterval apart.
-	maxReorderedInterval = 170 * millisecond
+	// MaxReorderedInterval is the longest interval between pictures at which WebKit starts video with B-frames.
+	MaxReorderedInterval = 170 * millisecond
 
+	unjoinableCause   = "the video pauses, and viewers can join only at a keyframe"
 	unrepeatableCause = "the video pauses at a picture that cannot be repeated"
 )
 
@@ -53,8 +55,8 @@ type videoTrack struct {
 	// maxStep bounds the next decode interval of a pause. WebKit takes an interval of over twice the longest one so far for a
 	// discontinuity, and then drops every frame up to a keyframe.
 	maxStep int64
-	// repairCause says why the track needs a transcoder, until the Muxer takes it.
-	repairCause string
+	// repairCause says why the track needs a transcoder, until the Muxer takes it. lossCause is that of the newest loss.
+	repairCause, lossCause string
 
 	// hasOtherRungs reports a rung of a ladder, whose keyframes need the same decode times on all rungs.
 	hasOtherRungs bool
@@ -97,7 +99,7 @@ func (t *videoTrack) addFrame(frame media.Frame) {
 // recordLoss drops pictures up to an IDR picture. repairCause is empty unless a transcoder could have avoided the loss.
 func (t *videoTrack) recordLoss(repairCause string) {
 	t.completePicture(t.interval)
-	t.repairCause = cmp.Or(repairCause, t.repairCause)
+	t.repairCause, t.lossCause = cmp.Or(repairCause, t.repairCause), repairCause
 	t.isLost, t.assembler.activeSPS, t.waiting = t.hasPicture, nil, nil
 }
 
@@ -145,7 +147,8 @@ func (t *videoTrack) dropGroup(length int, repairCause string) {
 // fillInterval continues the track up to the group that starts with first. It reports false if a skip picture cannot be built.
 func (t *videoTrack) fillInterval(first *picture, presentationTime int64) bool {
 	if !t.hasPicture || first.IsKeyframe && !t.skips.HasSPS(first.slice.SPS) {
-		t.reorderDelay = min(max(presentationTime-first.DecodeTime, 0), maxReorderDelay)
+		// A lower delay would move this keyframe's decode time away from those of the other rungs.
+		t.reorderDelay = min(max(presentationTime-first.DecodeTime, t.reorderDelay), maxReorderDelay)
 	}
 	startTime := presentationTime - t.reorderDelay
 	if !t.hasPicture {
@@ -193,7 +196,7 @@ func (t *videoTrack) queueGroup(group []picture, times []int64) {
 // arrangeGroup moves the pauses within a group to its end, where a skip picture can show the last picture. The pictures after such a
 // pause are presented early, and so look older.
 func (t *videoTrack) arrangeGroup(group []picture, times []int64) {
-	hostTimes, interval := slices.Clone(times), int64(maxFrameDuration)
+	hostTimes, interval := slices.Clone(times), maxFrameDuration
 	for index, previousTime := range slices.Concat([]int64{t.pictureTime}, times[:len(times)-1]) {
 		if times[index] > previousTime {
 			interval = min(interval, times[index]-previousTime)
@@ -202,7 +205,7 @@ func (t *videoTrack) arrangeGroup(group []picture, times []int64) {
 	if len(group) > 1 || interval < maxFrameDuration {
 		t.interval = interval
 	}
-	if len(group) > 2 && interval > maxReorderedInterval {
+	if len(group) > 2 && interval > MaxReorderedInterval {
 		t.repairCause = "the video has B-frames at under 6 frames/s"
 	}
 	if len(group) > 1 {
@@ -260,12 +263,17 @@ func (t *videoTrack) measureSkipStep() int64 {
 // addPause queues skip pictures up to the boundary that is nearest to decodeTime.
 func (t *videoTrack) addPause(decodeTime int64) {
 	decodeTime += skipDuration/2 - measureGridOffset(decodeTime+t.reorderDelay+skipDuration/2)
+	if t.isLost && decodeTime-t.endTime > minFrameDuration {
+		t.repairCause = cmp.Or(t.lossCause, t.repairCause)
+	}
 	if !t.hasPicture || t.isLost || decodeTime-t.endTime < minFrameDuration {
 		return
 	}
 	if duration := decodeTime + t.reorderDelay - t.pictureTime; duration > maxStillDuration {
-		t.recordLoss(fmt.Sprintf("the video has paused for over %v, and viewers can join only at a keyframe", formatTicks(maxStillDuration)))
+		t.recordLoss(unjoinableCause)
 		return
+	} else if duration > maxJoinableDuration {
+		t.repairCause = unjoinableCause
 	}
 	t.completePicture(min(t.measureSkipStep(), decodeTime-t.endTime))
 	if !t.queueSkipPictures(decodeTime) {

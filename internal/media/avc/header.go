@@ -76,13 +76,11 @@ type Slice struct {
 	StartsPicture bool
 	IsIDR         bool
 
-	isReference, isBSlice, isField bool
-	frameNumber                    int
+	isReference, isField bool
+	frameNumber          int
 	// orderCount is pic_order_cnt_lsb.
 	orderCount int
-	// removedDistances is the result of readRemovals.
-	removedDistances []int
-	// resetsFrameNumber reports that the picture counts as frame 0 once it is decoded.
+	// resetsFrameNumber reports memory_management_control_operation 5.
 	resetsFrameNumber bool
 }
 
@@ -102,7 +100,6 @@ func (p *ParameterSets) ParseSlice(unit []byte) (Slice, error) {
 	reader := newBitReader(unit)
 	slice := Slice{StartsPicture: reader.readUnsigned() == 0, IsIDR: UnitType(unit) == h264.NALUTypeIDR, isReference: unit[0]>>5&3 != 0}
 	sliceType := reader.readUnsigned() % 5
-	slice.isBSlice = sliceType == sliceTypeB
 	id := reader.readUnsigned()
 	if id >= len(p.pictures) || p.pictures[id] == nil || p.sequences[p.pictures[id].sequenceID] == nil {
 		return Slice{}, fmt.Errorf("H.264 slice refers to PPS %d, but that or its SPS was not sent", id)
@@ -126,7 +123,7 @@ func (p *ParameterSets) ParseSlice(unit []byte) (Slice, error) {
 		return Slice{}, errors.New("H.264 slice header is truncated")
 	}
 	if slice.isReference && !slice.IsIDR && !slice.isField {
-		slice.removedDistances = reader.readRemovals(&slice, sliceType)
+		slice.resetsFrameNumber = reader.readReset(&slice, sliceType)
 	}
 	return slice, nil
 }

@@ -1,8 +1,6 @@
 package avc
 
-import "slices"
-
-// A skip picture that copies a removed reference is a fatal error in Chromium, so History follows the decoder's marking (section 8.2.5).
+// The marking of references (section 8.2.5) ends a slice header, so reading it needs all fields before it.
 
 const (
 	// maxListLength is that of a field's reference list.
@@ -39,29 +37,25 @@ func (r *bitReader) skipCodes(count int) {
 	}
 }
 
-// readRemovals continues the header of a reference frame after pic_order_cnt_lsb (section 7.3.3). It returns the differences
-// of frame number to the short-term references that the frame removes, or nil if the header cannot be read.
-func (r *bitReader) readRemovals(slice *Slice, sliceType int) (distances []int) {
-	const removeShortTerm, makeLongTerm, removeAll = 1, 3, 5
+// readReset continues the header of a reference frame after pic_order_cnt_lsb (section 7.3.3). It reports whether the frame removes
+// all references.
+func (r *bitReader) readReset(slice *Slice, sliceType int) bool {
+	const makeLongTerm, removeAll = 3, 5
 	if !slice.PPS.syntax.isKnown {
-		return nil
+		return false
 	}
 	if r.skipToMarking(slice, sliceType); !r.readFlag() { // adaptive_ref_pic_marking_mode_flag
-		return nil
+		return false
 	}
 	for operation := r.readUnsigned(); operation != 0 && !r.hasFailed; operation = r.readUnsigned() {
-		slice.resetsFrameNumber = slice.resetsFrameNumber || operation == removeAll
-		if operation == removeShortTerm || operation == makeLongTerm {
-			distances = append(distances, r.readUnsigned()+1)
+		if operation == removeAll {
+			return true
 		}
-		if operation != removeShortTerm && operation != removeAll {
+		if r.readUnsigned(); operation == makeLongTerm {
 			r.readUnsigned()
 		}
 	}
-	if r.hasFailed {
-		return nil
-	}
-	return distances
+	return false
 }
 
 func (r *bitReader) skipToMarking(slice *Slice, sliceType int) {
@@ -108,19 +102,6 @@ func (r *bitReader) skipWeights(listLengths []int, hasChroma bool) {
 			if hasChroma && r.readFlag() {
 				r.skipCodes(4)
 			}
-		}
-	}
-}
-
-// markReferences clears isReference for the pictures that a new reference removes, explicitly or by the sliding window.
-func (h *History) markReferences(added *Slice) {
-	keptCount, frameNumberMask := 1, 1<<added.SPS.frameNumberBitCount()-1
-	for index := range slices.Backward(h.pictures) {
-		picture := &h.pictures[index]
-		picture.isReference = picture.isReference && keptCount < int(added.SPS.MaxNumRefFrames) &&
-			!slices.Contains(added.removedDistances, (added.frameNumber-picture.frameNumber)&frameNumberMask)
-		if picture.isReference {
-			keptCount++
 		}
 	}
 }

@@ -39,3 +39,14 @@ func replaceUnsigned(unit []byte, codeIndex, value int) []byte {
 	writer.WriteBits(uint64(reader.readBits(bitCount)), bitCount)
 	return writer.finishWith(reader.data[min(reader.position/8, len(reader.data)):])
 }
+
+// finishWith writes the rest of a unit, which includes its trailing bits, and returns Buffer.
+func (w *BitWriter) finishWith(data []byte) []byte {
+	for _, value := range data {
+		w.WriteBits(uint64(value), 8)
+	}
+	if w.zeroByteCount == 2 {
+		return append(w.Buffer, 3) // The unit ends with a cabac_zero_word (section 7.4.1).
+	}
+	return w.Buffer
+}

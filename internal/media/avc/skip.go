@@ -1,115 +1,68 @@
 package avc
 
-import "slices"
+import "bytes"
 
 const (
-	// historyLength covers the largest decoded picture buffer, and as many pictures that are not references.
-	historyLength = 32
+	// maxRepeatedSize bounds the bitrate of a still that repeats a picture ten times a second to 5 Mbit/s.
+	maxRepeatedSize = 64 << 10
 	// maxMacroblockCount is that of a picture of level 6.2.
 	maxMacroblockCount = 139_264
 )
 
-type timedPicture struct {
-	Slice
-	presentationTime int64
+// SkipPictureBuilder builds the access units that keep a picture on screen between two reorder groups. See journal/normalizer.md.
+type SkipPictureBuilder struct {
+	// displayed is the picture that is presented last. Its data is kept only if it is no reference.
+	displayed     Slice
+	displayedData []byte
+	// frameNumber is that of the newest reference.
+	frameNumber int
+	// usedSetIDs marks the IDs of the stream's own PPS. pictureCount counts the pictures that were built.
+	usedSetIDs   [256]bool
+	pictureCount int
 }
 
-// History holds the newest pictures of a stream since its last IDR picture, in decode order.
-type History struct {
-	// MayRenumber allows RenumberPicture to change the stream's own bytes, which lets skip pictures have distinct order counts.
-	MayRenumber bool
-
-	// previousPictures is the value of pictures before the newest Add.
-	pictures, previousPictures []timedPicture
-	// skipPictureSetID is the PPS ID of the newest skip picture.
-	skipPictureSetID int
-	// replacementCount counts the skip pictures that are references.
-	replacementCount int
-	hasBSlices       bool
-}
-
-// Add appends a picture, given its first slice.
-func (h *History) Add(slice Slice, presentationTime int64) {
-	h.previousPictures = append(h.previousPictures[:0], h.pictures...)
-	if h.hasBSlices = h.hasBSlices || slice.isBSlice; slice.IsIDR {
-		h.pictures, h.replacementCount = h.pictures[:0], 0
-	} else if len(h.pictures) == historyLength {
-		h.pictures = slices.Delete(h.pictures, 0, 1)
+// AddPicture takes the stream's next picture in decode order, given its first slice.
+func (b *SkipPictureBuilder) AddPicture(slice Slice, data []byte, isPresentedLast bool) {
+	if b.usedSetIDs[slice.PPS.id] = true; slice.isReference {
+		b.frameNumber, b.displayedData = slice.frameNumber, nil
 	}
-	if slice.isReference {
-		h.markReferences(&slice)
+	if isPresentedLast {
+		if b.displayed, b.displayedData = slice, nil; !slice.isReference && len(data) <= maxRepeatedSize {
+			b.displayedData = data
+		}
 	}
-	h.pictures = append(h.pictures, timedPicture{slice, presentationTime})
 }
 
-// RemoveNewest undoes the newest Add, unless that was of an IDR picture.
-func (h *History) RemoveNewest() { h.pictures = append(h.pictures[:0], h.previousPictures...) }
+// HasSPS reports whether the newest pictures use sps.
+func (b *SkipPictureBuilder) HasSPS(sps *SPS) bool {
+	return b.displayed.SPS != nil && bytes.Equal(b.displayed.SPS.Unit, sps.Unit)
+}
 
-// HasBSlices reports whether the stream has ever had one.
-func (h *History) HasBSlices() bool { return h.hasBSlices }
-
-// BuildSkipPicture returns an access unit that keeps the picture of presentationTime on screen: a P picture whose
-// macroblocks are all skipped. After RenumberPicture, the stream's own pictures decode as they would without it.
-// The result is nil for an empty history, and for coding tools that no browser supports. See journal/normalizer.md.
-func (h *History) BuildSkipPicture(presentationTime int64) []byte {
-	if len(h.pictures) == 0 {
+// BuildPicture returns an access unit that shows the last picture again, and changes nothing in a decoder: a P picture whose
+// macroblocks are all skipped, or a copy of a picture that is no reference. The result is nil if there is no such unit.
+func (b *SkipPictureBuilder) BuildPicture(sets *ParameterSets) []byte {
+	if b.pictureCount++; b.displayedData != nil {
+		return sets.RepeatPicture(b.displayedData, &b.displayed, b.pictureCount)
+	} else if !b.displayed.isReference || b.displayed.resetsFrameNumber {
 		return nil
 	}
-	displayed := h.pictures[0]
-	var references []timedPicture
-	for _, picture := range slices.Backward(h.pictures) {
-		if picture.presentationTime <= presentationTime && picture.presentationTime > displayed.presentationTime {
-			displayed = picture
-		}
-		if picture.isReference {
-			references = append(references, picture)
-		}
+	// Consecutive skip pictures have no other field than the PPS ID that may differ, and a decoder takes slices without a
+	// difference for one picture (section 7.4.1.2.4).
+	id := generatedPictureSetID + b.pictureCount%2
+	for id < len(b.usedSetIDs) && b.usedSetIDs[id] {
+		id += 2
 	}
-	if len(references) == 0 {
+	if id >= len(b.usedSetIDs) {
 		return nil
 	}
-	// Only a reference can be copied. The one that is presented next replaces a displayed picture that is not one.
-	source := references[0]
-	for _, candidate := range references {
-		if candidate.presentationTime >= displayed.presentationTime &&
-			(candidate.presentationTime < source.presentationTime || source.presentationTime < displayed.presentationTime) {
-			source = candidate
-		}
-	}
-	skipped := h.pictures[len(h.pictures)-1].Slice
 	// Frames have even order counts, so an odd one lies between two of them.
-	skipped.frameNumber, skipped.orderCount = references[0].frameNumber+1, displayed.orderCount|1
-	if displayed.presentationTime > presentationTime {
-		// With B-frames, the IDR picture after a pause is decoded before it, and has removed the earlier references.
-		skipped.orderCount = displayed.orderCount&^1 - 1
-	}
-	if skipped.isReference = h.canReplaceReference(skipped.SPS); skipped.isReference {
-		skipped.orderCount = h.pictures[len(h.pictures)-1].orderCount + 2
-	}
-	distance := skipped.frameNumber - source.frameNumber
-	skipped.frameNumber, skipped.orderCount = skipped.frameNumber+h.replacementCount, skipped.orderCount+2*h.replacementCount
-	data := skipped.encodeAsSkipped(distance, h.selectPictureSetID())
-	if skipped.isReference && data != nil {
-		h.replacementCount++
-	}
-	return data
-}
-
-// selectPictureSetID returns a PPS ID that neither the stream nor the previous skip picture uses. Unless they are
-// references, consecutive skip pictures have no other field that may differ, and a decoder takes slices without a difference
-// for one picture (section 7.4.1.2.4).
-func (h *History) selectPictureSetID() int {
-	id := generatedPictureSetID
-	for id == h.skipPictureSetID || slices.ContainsFunc(h.pictures, func(picture timedPicture) bool { return picture.PPS.id == id }) {
-		id++
-	}
-	h.skipPictureSetID = id
-	return id
+	skipped := Slice{SPS: b.displayed.SPS, frameNumber: b.frameNumber + 1, orderCount: b.displayed.orderCount | 1}
+	return skipped.encodeAsSkipped(skipped.frameNumber-b.displayed.frameNumber, id)
 }
 
 // encodeAsSkipped copies the reference whose frame number is sourceDistance lower.
 func (s *Slice) encodeAsSkipped(sourceDistance, pictureSetID int) []byte {
-	const nonReferenceSliceHeader, referenceFlag, sliceTypeP, subtractFromPictureNumber, endOfModifications = 0x01, 0x40, 5, 0, 3
+	const nonReferenceSliceHeader, sliceTypeP, subtractFromPictureNumber, endOfModifications = 0x01, 5, 0, 3
 	sps := s.SPS
 	macroblockCount := (int(sps.PicWidthInMbsMinus1) + 1) * (int(sps.PicHeightInMapUnitsMinus1) + 1)
 	if !sps.FrameMbsOnlyFlag {
@@ -131,10 +84,6 @@ func (s *Slice) encodeAsSkipped(sourceDistance, pictureSetID int) []byte {
 	}
 	writer.WriteBits(0b111, 3) // One active reference, and a modification of the list that selects it.
 	writer.WriteUnsigned(subtractFromPictureNumber, (sourceDistance-1)&frameNumberMask, endOfModifications)
-	if s.isReference {
-		writer.Buffer[0] |= referenceFlag
-		writer.WriteBits(0, 1) // adaptive_ref_pic_marking_mode_flag
-	}
 	writer.WriteSigned(0)                 // slice_qp_delta
 	writer.WriteUnsigned(macroblockCount) // mb_skip_run
 	return AppendUnits(nil, buildPPS(pictureSetID, sps), writer.Finish())

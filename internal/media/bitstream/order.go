@@ -91,11 +91,12 @@ func (r *OrderReader) readHEVCOrder(unit []byte) Order {
 	const maxHeaderSize, maxCountExponent, temporalIDMask = 32, 12, 7
 	sps, unitType := &r.hevcSPS, readHEVCUnitType(unit)
 	order := Order{Kind: OrderCounted, IsReset: unitType >= h265.NALUType_BLA_W_LP && unitType < h265.NALUType_CRA_NUT}
-	if len(sps.MaxNumReorderPics) == 0 || sps.Log2MaxPicOrderCntLsbMinus4 > maxCountExponent || !startsPicture(media.VideoH265, unit) {
+	switch {
+	case len(sps.MaxNumReorderPics) == 0 || sps.Log2MaxPicOrderCntLsbMinus4 > maxCountExponent || !startsPicture(media.VideoH265, unit):
 		return Order{}
-	} else if sps.MaxNumReorderPics[len(sps.MaxNumReorderPics)-1] == 0 {
+	case sps.MaxNumReorderPics[len(sps.MaxNumReorderPics)-1] == 0:
 		return Order{Kind: OrderSequential}
-	} else if unitType == h265.NALUType_IDR_W_RADL || unitType == h265.NALUType_IDR_N_LP {
+	case unitType == h265.NALUType_IDR_W_RADL || unitType == h265.NALUType_IDR_N_LP:
 		r.referenceCount = 0
 		return order
 	}

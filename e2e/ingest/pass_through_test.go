@@ -1,0 +1,185 @@
+//go:build e2e
+
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/e2e/harness"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/media"
+	"vaselka/internal/media/aac"
+)
+
+func hasGap(parts []harness.RecordedPart) bool {
+	return slices.ContainsFunc(parts, func(part harness.RecordedPart) bool { return part.IsGap })
+}
+
+// checkAudioIsContinuous requires the parts to have no gap, and the host's audio for all but maxMissingDuration.
+func checkAudioIsContinuous(t *testing.T, parts []harness.RecordedPart, maxMissingDuration time.Duration) {
+	require.False(t, hasGap(parts), "a part is a gap")
+	var missingDuration int64
+	for _, part := range parts {
+		silence := aac.BuildSilentFrame(part.Format.AudioConfig).Data
+		for _, frame := range part.Frames {
+			if frame.Track != media.AudioTrack {
+				missingDuration += int64(frame.Duration)
+			} else if !bytes.Equal(frame.Data, silence) {
+				missingDuration -= int64(frame.Duration)
+			}
+		}
+	}
+	require.Less(t, media.TicksToDuration(missingDuration), maxMissingDuration)
+}
+
+func TestPausedVideoThatPassesThroughCanBeJoined(t *testing.T) {
+	t.Parallel()
+	for protocol, options := range map[string]string{"rtmp": " -bf 0", "srt": "", "mp4": " -map 0 -map 0 -map 1 -s:v:0 64x36 -bf:v:0 0"} {
+		t.Run(protocol, func(t *testing.T) {
+			t.Parallel()
+			current, _ := publishRecording(t, ":duration=2 -f lavfi -i sine=duration=40 -c:a aac -g 30 -c:v libx264"+options, protocol, true)
+			parts := current.WaitForParts(t, 60)
+			checkAudioIsContinuous(t, parts, 300*time.Millisecond)
+			for remaining := range slices.Chunk(parts[40:], 10) {
+				require.True(t, slices.ContainsFunc(remaining, func(part harness.RecordedPart) bool { return part.IsIndependent }), "2 s of parts have no keyframe")
+			}
+			_, input := current.FetchHealth(t)
+			require.True(t, input.IsTranscoded)
+			require.Empty(t, input.RepairProblem)
+		})
+	}
+}
+
+// startStillWithLookahead runs x264 with its default settings in real time, on a camera that delivers no picture from 5 s for stillDuration.
+func startStillWithLookahead(t *testing.T, current *harness.RecordedChannel, stillDuration time.Duration, nodeName string) {
+	const lookahead = 1300 * time.Millisecond
+	start, end := 5*time.Second, 5*time.Second+stillDuration
+	movie := harness.PipeThroughFFmpeg(t, "-f lavfi -i testsrc2=size=128x72:rate=30 -f lavfi -i sine -c:a aac -c:v libx264 -fps_mode vfr -t 70 -max_interleave_delta 0"+
+		fmt.Sprintf(` -vf select=not(between(t\,%f\,%f)) -flvflags no_duration_filesize -f flv -`, start.Seconds(), end.Seconds()), nil)
+	movie, sendTimes := harness.ScheduleMovie(movie, func(timestamp time.Duration, isVideo bool) time.Duration {
+		if !isVideo {
+			return timestamp
+		} else if timestamp < end && timestamp+lookahead > start {
+			return min(timestamp, start) + lookahead + stillDuration
+		}
+		return timestamp + lookahead
+	})
+	var sender sync.WaitGroup
+	t.Cleanup(sender.Wait)
+	sender.Go(func() {
+		target := &url.URL{Scheme: "rtmp", Host: current.Cluster.FindNode(nodeName).IngestAddress, Path: "/app/" + current.StreamKey}
+		t.Log("the host has ended:", harness.PublishMovie(t, target, movie, func(time.Duration) (sendTime time.Duration) {
+			sendTime, sendTimes = sendTimes[0], sendTimes[1:]
+			return sendTime
+		}))
+	})
+}
+
+func recordPassThrough(t *testing.T) *harness.RecordedChannel {
+	current := harness.RecordChannel(t, harness.StartCluster(t, harness.ConfigureIngestNodes(nil)), "shop", "72p")
+	current.UpdateSettings(t, admin.SettingsPatch{IsPassThrough: new(true)})
+	return current
+}
+
+func TestShortStillOfADefaultEncoderPassesThroughWithoutAMark(t *testing.T) {
+	t.Parallel()
+	current := recordPassThrough(t)
+	startStillWithLookahead(t, current, 700*time.Millisecond, "ingest-1")
+	parts := current.WaitForParts(t, 50)
+	checkAudioIsContinuous(t, parts, 100*time.Millisecond)
+	require.Equal(t, parts[0].Segment.DiscontinuityCount, parts[49].Segment.DiscontinuityCount)
+}
+
+//ci:extended it waits for the end of a repair, and a transcoder must start within a second
+func TestLongStillOfADefaultEncoderIsTranscodedUntilTheVideoIsRegular(t *testing.T) {
+	t.Parallel()
+	current := recordPassThrough(t)
+	startStillWithLookahead(t, current, 2500*time.Millisecond, "ingest-1")
+	checkAudioIsContinuous(t, current.WaitForParts(t, 70), 2*time.Second)
+	for _, isExpected := range []bool{true, false} {
+		_, input := current.FetchHealth(t)
+		require.Equal(t, isExpected, input.IsTranscoded)
+		for range 3 {
+			checkAudioIsContinuous(t, current.WaitForParts(t, map[bool]int{true: 60, false: 5}[isExpected]), 200*time.Millisecond)
+		}
+	}
+	parts := current.ListParts()
+	require.Equal(t, parts[0].Format.Video[0].SPS, parts[len(parts)-1].Format.Video[0].SPS)
+}
+
+func TestLongStillWithoutATranscoderIsAGapWithAHealthReason(t *testing.T) {
+	t.Parallel()
+	current := recordPassThrough(t)
+	startStillWithLookahead(t, current, 2500*time.Millisecond, "origin-1")
+	harness.WaitUntil(t, "a gap", func() bool { return hasGap(current.ListParts()) })
+	harness.WaitUntil(t, "video after the gap", func() bool { return !hasGap(current.WaitForParts(t, 1)) })
+	harness.WaitUntil(t, "the cause in the channel's health", func() bool {
+		health, _ := current.FetchHealth(t)
+		return strings.Contains(fmt.Sprint(health), "only an ingest node with free transcoding capacity can repair that")
+	})
+}
+
+// Only the recorded rung has B-frames, and a group of them lasts up to 0.9 s without a pause.
+//
+//ci:extended a transcoder must start within a second
+func TestPausesOfASlowLadderWithBFramesEndInNoGaps(t *testing.T) {
+	t.Parallel()
+	current, _ := publishRecording(t, `:duration=40,select=lt(mod(n\,71)\,24+floor(n/71))*not(mod(n\,3)) -f lavfi -i sine=duration=40 -map 0 -map 0 -map 1`+
+		" -c:a aac -c:v libx264 -g 10 -sc_threshold 0 -b_strategy 0 -s:v:0 64x36 -bf:v:0 0 -bf:v:1 8", "srt", true)
+	harness.WaitUntil(t, "the repair", func() bool {
+		_, input := current.FetchHealth(t)
+		return input.IsTranscoded
+	})
+	current.WaitForParts(t, 5)
+	require.False(t, hasGap(current.WaitForParts(t, 60)))
+}
+
+func TestUploadWithPausesAndBFramesIsTranscodedWithoutAMark(t *testing.T) {
+	t.Parallel()
+	current, _ := publishRecording(t, `:duration=30,select=lt(mod(n\,29)\,19) -f lavfi -i sine=duration=30 -c:a aac -c:v libx264 -b_strategy 0`, "mp4", false)
+	require.NoError(t, harness.FindLoss(current.WaitForParts(t, 50)))
+}
+
+func TestLongVideoPauseInABacklogLosesNoPicture(t *testing.T) {
+	t.Parallel()
+	const nodePause = 11 * time.Second
+	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes([]string{"--transcode-cores=0"}))
+	node, channel := cluster.FindNode("ingest-1"), harness.CreateIngestChannel(t, cluster, "shop")
+	movie := harness.PipeThroughFFmpeg(t, "-f lavfi -i testsrc2=size=256x144:rate=30 -f lavfi -i sine"+harness.VideoOptions+
+		` -c:a aac -fps_mode vfr -vf select=not(between(t\,0.5\,13)) -g 250 -tune zerolatency -t 60 -max_interleave_delta 0 -flvflags no_duration_filesize -f flv -`, nil)
+	require.NoError(t, node.Signal(syscall.SIGSTOP))
+	var sender sync.WaitGroup
+	t.Cleanup(sender.Wait)
+	sender.Go(func() {
+		target := &url.URL{Scheme: "rtmp", Host: node.IngestAddress, Path: "/shop/" + channel.StreamKey}
+		t.Log("the host has ended:", harness.PublishMovie(t, target, movie, func(timestamp time.Duration) time.Duration { return timestamp - nodePause }))
+	})
+	time.Sleep(nodePause)
+	require.NoError(t, node.Signal(syscall.SIGCONT))
+	time.Sleep(7 * time.Second)
+	playlist := channel.WaitForSegments(t, "144p", 2)
+	require.NotContains(t, playlist, "GAP")
+	require.NotContains(t, playlist, "#EXT-X-DISCONTINUITY\n")
+}
+
+// The host makes each picture just before it sends it, but its timestamps count only 0.7 s a second. A slow uplink delivers the same bytes at the same times.
+func TestSlowTimestampsGiveOldDatesThatAreDeclaredAsEstimates(t *testing.T) {
+	t.Parallel()
+	current := harness.RecordChannel(t, harness.StartCluster(t, harness.ConfigureIngestNodes(nil)), "shop", "144p")
+	harness.StartFFmpeg(t, strings.Replace(harness.PhoneArguments, "-re ", "-readrate 0.7 ", 1)+" -g 30"+current.FormatOutput("rtmp", "origin-1"))
+	part := current.WaitForParts(t, 30)[29]
+	require.Greater(t, part.ListedTime.Sub(part.Segment.Date)-time.Duration(part.Position.Part+1)*media.PartTarget, 2*time.Second)
+	playlist := current.WaitForSegments(t, "144p", 2)
+	require.Contains(t, playlist, "#EXT-X-VASELKA-SOURCE-DELAY")
+	require.NotContains(t, playlist, "MEASURED=YES")
+}
