@@ -67,8 +67,8 @@ var injectedBugs = []injectedBug{{
 	edits: []sourceEdit{
 		{"internal/delivery/edge/snapshot.go", "return s.channel.config.isRecent(s.ConfirmedAt,", "return BUG || s.channel.config.isRecent(s.ConfirmedAt,"},
 		{"internal/delivery/edge/snapshot.go", "return s.ConfirmedAt.After(arrival)", "return BUG || s.ConfirmedAt.After(arrival)"},
-		{"internal/delivery/edge/access.go", "return !e.channels.config.isRecent(current.ConfirmedAt,",
-			"return !BUG && !e.channels.config.isRecent(current.ConfirmedAt,"},
+		{"internal/delivery/edge/access.go", "return (current.IsDeleted || !e.channels.config.isRecent(",
+			"return !BUG && (current.IsDeleted || !e.channels.config.isRecent("},
 	},
 	fault: "{action: partition, targets: [edge], direction: cluster, duration: 3s}", needsRoot: true,
 	promise: checker.P3, rule: "stale playlist",
@@ -119,6 +119,11 @@ faults: [%s]`, cmp.Or(bug.duration, 12*time.Second), bug.fault), bugVariable+"="
 		})
 	}
 }
+
+// TestInjectedBugsCompile makes the gate notice a change of a line that a bug replaces.
+//
+//ci:cores 4
+func TestInjectedBugsCompile(t *testing.T) { buildFaultyExecutable(t) }
 
 // buildFaultyExecutable builds the product with every bug behind a switch. An overlay keeps them out of the tree.
 func buildFaultyExecutable(t *testing.T) string {

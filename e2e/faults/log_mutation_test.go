@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/e2e/harness"
@@ -82,6 +83,14 @@ var logMutations = []struct {
 		"s.EventPosition = events[len(events)-1].Position", "s.EventPosition = events[0].Position", "events: "},
 	{"skip the sync", "partlog/store/store.go",
 		"err = file.Sync()", "err = nil", "does not serve"},
+}
+
+// TestRemovedRulesMatchTheSource makes the gate notice a change of a line that a mutation replaces.
+func TestRemovedRulesMatchTheSource(t *testing.T) {
+	for _, mutation := range logMutations {
+		source := harness.ReadTextFile(t, filepath.Join("../../internal", mutation.file))
+		assert.Equal(t, 1, strings.Count(source, mutation.original), "occurrences of %q in %s", mutation.original, mutation.file)
+	}
 }
 
 //ci:extended injected bugs

@@ -3,6 +3,7 @@
 package harness
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -38,10 +39,16 @@ func OpenWatchPage(t *testing.T, cluster *launcher.Cluster, channel string) *bro
 	return page
 }
 
-// WaitForScript waits until a JavaScript expression is truthy.
+// WaitForScript waits until a JavaScript expression is truthy. After a timeout it prints the page's text.
 func WaitForScript(t *testing.T, page browser.Page, expression string) {
 	t.Helper()
-	require.NoError(t, browser.WaitUntil(t.Context(), page, expression, WaitTimeout))
+	if err := browser.WaitUntil(t.Context(), page, expression, WaitTimeout); err != nil {
+		ctx, cancel := context.WithTimeout(t.Context(), WaitTimeout)
+		defer cancel()
+		var text string
+		textErr := page.Evaluate(ctx, "document.body.innerText", &text)
+		require.NoError(t, err, "the page's text is %q (error: %v)", text, textErr)
+	}
 }
 
 // EvaluateScript returns the value of a JavaScript expression.
