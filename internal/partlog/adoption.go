@@ -28,8 +28,10 @@ func (c *channel) isAbandoned() bool {
 	silence := n.measureSilence(c.writerSeenAt)
 	if rank := slices.IndexFunc(c.state.Members, n.self.isSameProcess); rank >= 0 {
 		delay := adoptionDelay
-		if n.isDisconnected(writer.Name) {
+		if p := n.peersByName[writer.Name]; p != nil && p.isDisconnected {
 			delay = suspicionTimeout
+		} else if p != nil {
+			delay += calculateAllowance(p.queueDelay)
 		}
 		return rank == 0 || silence > delay+time.Duration(rank-1)*pingInterval
 	}

@@ -58,12 +58,13 @@ func (w *Writer) startBarrier(reply func(Confirmation)) {
 	w.barrierAt = w.node.readClock()
 	if isSuspended := w.isSuspended && !w.isFrozen() && !w.isStalled(); isSuspended || w.lacksQuorumAndSuccessor() {
 		reply(Confirmation{
-			Status: BarrierUnavailable, HasOnlyHistory: true, IsSuspended: isSuspended, ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence,
+			Status: BarrierUnavailable, HasOnlyHistory: true, IsSuspended: isSuspended, QueueDelay: w.getQueueDelay(),
+			ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence,
 		})
 		return
 	}
 	if !w.canAnswerBarriers() && !w.hasOnlyHistory() || len(w.barriers) == maxBarrierCount {
-		reply(Confirmation{Status: BarrierUnavailable})
+		reply(Confirmation{Status: BarrierUnavailable, QueueDelay: w.getQueueDelay()})
 		return
 	}
 	w.barriers = append(w.barriers, barrier{round: w.round + 1, deadline: w.node.readClock() + barrierTimeout, reply: reply})
@@ -149,8 +150,9 @@ func (w *Writer) tickBarriers() {
 	if w.mayOmitRound() {
 		w.idleAt = now
 	} else if now-w.probedAt >= w.node.getRetryInterval() {
-		w.startRound()
-		w.renewLease()
+		if w.startRound(); !w.isSuspended {
+			w.renewLease()
+		}
 	}
 }
 

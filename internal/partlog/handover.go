@@ -33,7 +33,7 @@ type writerEligibility struct {
 }
 
 func (n *Node) isEligibleWriter() bool {
-	return n.readClock()-max(n.isolation.lastAt, n.unreachableAt, n.overload.observedAt, n.saturation.busyAt) > HoldDownPeriod && n.shedding.suspendedCount == 0
+	return n.readClock()-max(n.isolation.lastAt, n.unreachableAt, n.overload.observedAt) > HoldDownPeriod && n.GetQueueDelay() == 0
 }
 
 // reportReferral tells the writer that a fan-out child has asked this node for it. A child does that once when it
@@ -112,7 +112,7 @@ func (w *Writer) selectFollower(isEligible func(*peer) bool) (selected *follower
 }
 
 func (c *channel) handleHandover(request *Message) {
-	if request.Key.Generation == c.state.Generation && c.takeover == nil && c.node.canBecomeWriter() && c.node.areStatesFresh() {
+	if c.isLoaded && request.Key.Generation == c.state.Generation && c.takeover == nil && c.node.canBecomeWriter() && c.node.areStatesFresh() {
 		c.startTakeover(CauseHandover)
 		c.advance()
 	}

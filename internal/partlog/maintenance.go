@@ -73,13 +73,11 @@ func (w *Writer) selectPriority() (level priority, isDue bool) {
 	}
 	switch {
 	case usableCount < copyCount:
-		return priorityUrgent, true
+		return priorityUrgent, !w.mayShareDelay()
 	case n.isDraining || isDraining:
 		return priorityUrgent, n.areStatesFresh()
 	case w.findSuccessor() != nil:
 		return priorityUrgent, true
-	case w.findRelievingSuccessor() != nil:
-		return priorityRepair, true
 	}
 	// A generation that starts between two records delays neither, and sends none again.
 	return level, isDue && (level == priorityRepair || w.uncommittedCount() == 0 && !n.isOverloaded() && n.GetQueueDelay() == 0 &&
@@ -90,7 +88,7 @@ func (w *Writer) selectPriority() (level priority, isDue bool) {
 func (w *Writer) changeMembers(level priority) bool {
 	c := w.channel
 	if !c.state.IsClosing {
-		successor := cmp.Or(w.findSuccessor(), w.findRelievingSuccessor())
+		successor := w.findSuccessor()
 		if level == priorityOptional {
 			successor = w.findIdleSuccessor()
 		}

@@ -39,7 +39,7 @@ const (
 	// TypeWitnessQuery asks a member about its writer, and TypeWitnessReply has StatusOK if that has just had a quorum.
 	TypeWitnessQuery
 	TypeWitnessReply
-	// TypeHandover asks a member to take the generation over from its writer.
+	// TypeHandover asks a node to take the generation over from its writer.
 	TypeHandover
 
 	// TypeLocate asks a locator for a channel's writer, and TypeLocateReply has WriterName.
@@ -141,7 +141,7 @@ type Message struct {
 	QueueDelay time.Duration
 	Key        Key
 
-	// ViewerCount is the channel's audience, in TypeProbe and TypeWitnessReply.
+	// ViewerCount is the channel's audience, in TypeProbe, TypeHandover and TypeWitnessReply.
 	ViewerCount    int
 	Status         Status
 	Capacity       int

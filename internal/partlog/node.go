@@ -109,6 +109,7 @@ func (n *Node) Tick() {
 		n.resumedAt, n.pauseEndTimes[0] = now, now
 	}
 	n.tickedAt = now
+	n.observeOverdueSample()
 	if now-n.pingedAt >= pingInterval {
 		n.pingedAt = now
 		n.pingPeers()

@@ -85,7 +85,7 @@ func (n *Node) MayBeListed(channelName string, sequence uint64) bool {
 	if sequence < c.playlistStart.firstListedSequence {
 		return false
 	}
-	if c.watchState(); c.state.HasWriter() && now-c.playlistStart.updatedAt >= failureTimeout {
+	if c.watchState(); c.state.HasWriter() && now-c.playlistStart.updatedAt >= failureTimeout+n.calculatePostponement() {
 		c.playlistStart.updatedAt = now
 		n.send(c.state.WriterName(), &Message{Type: TypePlaylistQuery, Key: c.state.key(c.name)})
 	}

@@ -18,12 +18,15 @@ const (
 	// stallCount stalls show a lack of CPU time if they cover most of the time since the first. One pause or two do not.
 	stallCount = 3
 	// allowanceFactor is the number of queues in which a request and its answer wait.
-	allowanceFactor = 6
+	allowanceFactor = 8
 )
 
 // saturation is a node's evidence that it lacks CPU time.
 type saturation struct {
 	samples [delaySampleCount]time.Duration
+	// tickCount is the number of ticks since sampledAt.
+	tickCount int
+	sampledAt time.Duration
 	// stalls are the last periods in which the process did not run, newest first.
 	stalls [stallCount]delay
 	// delay is the time that work waits at this node: the median of samples, or what the stalls cause.
@@ -32,7 +35,7 @@ type saturation struct {
 	peakDelays    [2]time.Duration
 	periodStartAt time.Duration
 	busyAt        time.Duration
-	// saturatedSince is when delay reached saturatedDelay, or 0 if it has been below busyDelay since.
+	// saturatedSince is when delay reached saturatedDelay, or 0 if it has been below half of that since.
 	saturatedSince time.Duration
 }
 
@@ -41,6 +44,7 @@ type saturation struct {
 func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
 	now, s := n.readClock(), &n.saturation
 	copy(s.samples[1:], s.samples[:])
+	s.tickCount, s.sampledAt = 0, now
 	if s.samples[0] = taskDelay; timerDelay >= TickInterval {
 		copy(s.stalls[1:], s.stalls[:])
 		s.stalls[0] = delay{now - taskDelay - timerDelay, now - taskDelay}
@@ -50,16 +54,24 @@ func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
 	if now-s.periodStartAt >= ProgressTimeout {
 		s.peakDelays, s.periodStartAt = [2]time.Duration{0, s.peakDelays[0]}, now
 	}
-	switch {
-	case s.delay < busyDelay:
-		s.saturatedSince = 0
-	case s.delay >= saturatedDelay && s.saturatedSince == 0:
-		s.saturatedSince = now
-		fallthrough
-	default:
+	if s.delay >= busyDelay {
 		s.busyAt, s.peakDelays[0] = now, max(s.peakDelays[0], s.delay)
 	}
+	if s.delay < saturatedDelay/2 {
+		s.saturatedSince = 0
+	} else if s.delay >= saturatedDelay && s.saturatedSince == 0 {
+		s.saturatedSince = now
+	}
 	n.updateCommonDelay()
+}
+
+// observeOverdueSample runs at each tick. Ticks pass the queue, so they show a growing delay long before its samples arrive.
+func (n *Node) observeOverdueSample() {
+	const overdueTickCount = 3
+	s := &n.saturation
+	if s.tickCount++; s.tickCount >= overdueTickCount && s.sampledAt != 0 {
+		n.ObserveQueueDelay(0, s.samples[0]+n.tickedAt-s.sampledAt-TickInterval)
+	}
 }
 
 // calculateStallDelay returns the mean wait of input that arrives during a typical stall, or 0 if stalls are rare. A process that
@@ -69,8 +81,8 @@ func (s *saturation) calculateStallDelay(now time.Duration) time.Duration {
 	for index, stall := range s.stalls {
 		durations[index] = stall.end - stall.start
 	}
-	// The longest stall counts as a typical one, or it alone would cover the time.
-	typical, runTime := selectMedian(durations[:]), now-s.stalls[stallCount-1].start
+	// The shortest counts, so that separate faults do not add up to a shortage.
+	typical, runTime := slices.Min(durations[:]), now-s.stalls[stallCount-1].start
 	for _, duration := range durations {
 		runTime -= duration
 	}
@@ -97,12 +109,14 @@ func (n *Node) hasSpareCPU() bool {
 
 func (n *Node) isSaturated() bool {
 	s := &n.saturation
-	return s.delay >= saturatedDelay && n.readClock()-s.saturatedSince >= failureTimeout
+	// A burst drains by itself within failureTimeout, unless it is so long that the channels have stopped already.
+	return s.delay >= saturatedDelay && n.readClock()-s.saturatedSince >= max(failureTimeout/(s.delay/saturatedDelay), pingInterval)
 }
 
-// calculateAllowance returns the time by which a node's queue delay makes an answer late.
+// calculateAllowance returns the time by which a node's queue delay makes an answer late. The timeouts have room for busyDelay.
 func calculateAllowance(queueDelay time.Duration) time.Duration {
-	return min(allowanceFactor*queueDelay, ProgressTimeout)
+	// A delay is known only at its end, so one that is still growing needs the second term.
+	return min(allowanceFactor*max(queueDelay-busyDelay, 0), max(ProgressTimeout, 2*queueDelay))
 }
 
 func (n *Node) updateCommonDelay() {
@@ -112,6 +126,14 @@ func (n *Node) updateCommonDelay() {
 // getRetryInterval returns the period of probes and of other repeated requests. It grows with the node's queues, which they lengthen.
 func (n *Node) getRetryInterval() time.Duration {
 	return min(probeInterval+calculateAllowance(n.GetQueueDelay()), failureTimeout)
+}
+
+// calculatePostponement returns the time by which a node without spare CPU time delays its housekeeping.
+func (n *Node) calculatePostponement() time.Duration {
+	if n.hasSpareCPU() {
+		return 0
+	}
+	return HoldDownPeriod / 2
 }
 
 // observeAnswer records the answer to a request on LaneControl. That lane keeps its order, so the peer has handled or lost every
@@ -145,6 +167,17 @@ func (w *Writer) isWaitingForCPU() bool {
 		return 1
 	}) == 1
 	return hasQuorum && isAnyNodeBusy
+}
+
+// mayShareDelay reports that both other members have just fallen silent together, while this node has been delayed too. The onset
+// of an overload is a likelier cause than two faults, and a new generation for each channel would add to it.
+func (w *Writer) mayShareDelay() bool {
+	n := w.node
+	isDelayed := max(n.GetQueueDelay(), n.saturation.samples[0]) >= busyDelay || n.readClock()-n.saturation.stalls[0].end < ProgressTimeout
+	return isDelayed && len(w.followers) == storeCount && !slices.ContainsFunc(w.followers[1:], func(f *follower) bool {
+		silence := w.measureSilence(f)
+		return f.isLost || w.node.isDisconnected(f.Name) || silence <= suspicionTimeout || silence >= failureTimeout
+	})
 }
 
 // measureQuorumSilence returns the part of the time since the last confirmed round that is evidence of a fault.

@@ -22,6 +22,8 @@ const (
 	// One step suspends a share of the running writers, or resumes a share of all.
 	minSuspendedShare, maxSuspendedShare = 0.125, 0.5
 	minResumedShare, maxResumedShare     = 0.01, 0.1
+	// offeredShare of a node's writers is offered to its peers in one step. It is small, because the node learns their loads late.
+	offeredShare = 0.02
 	// minRunningCount channels cost too little to be the cause of an overload.
 	minRunningCount = 4
 	// suspendedProbeInterval is below adoptionDelay.
@@ -64,6 +66,8 @@ func compareAudiences(a, b *channel) int {
 // shedding is the state of a node's admission of work.
 type shedding struct {
 	suspendedCount int
+	// firstSuspendedAt is when suspendedCount was last 0.
+	firstSuspendedAt time.Duration
 	// suspendedAt is the time of the last suspension, and suspensionDelay the queue delay then.
 	suspendedAt, suspensionDelay time.Duration
 	// resumedShare grows while resumptions leave spare CPU time.
@@ -140,6 +144,9 @@ func (n *Node) adjustSuspensions() {
 	if s.suspendedCount == 0 && !n.isSaturated() {
 		return
 	}
+	if s.suspendedCount == 0 {
+		s.firstSuspendedAt = now
+	}
 	running, suspended := n.rankWriters()
 	switch {
 	case n.isSaturated():
@@ -149,8 +156,10 @@ func (n *Node) adjustSuspensions() {
 			setSuspended(running[max(len(running)-calculateShare(share, len(running)), min(len(running), minRunningCount)):], true)
 			s.suspendedAt, s.suspensionDelay, s.resumedShare = now, delay, 0
 		}
-	case now-n.saturation.busyAt > pingInterval:
-		s.resumedShare = min(s.resumedShare+minResumedShare, maxResumedShare)
+	case delay < saturatedDelay/2 && now-s.suspendedAt >= sheddingInterval:
+		if s.resumedShare = min(s.resumedShare+minResumedShare, maxResumedShare); now-n.saturation.busyAt <= pingInterval {
+			s.resumedShare = minResumedShare
+		}
 		setSuspended(suspended[:min(calculateShare(s.resumedShare, len(running)+len(suspended)), len(suspended))], false)
 	default:
 		s.resumedShare = 0
@@ -159,6 +168,10 @@ func (n *Node) adjustSuspensions() {
 			setSuspended(running[last:], true)
 			setSuspended(suspended[:1], false)
 		}
+	}
+	// The peers' loads must be recent, and must reflect a shortage that began at the same time as this node's.
+	if delay < failureTimeout && now-s.firstSuspendedAt >= ProgressTimeout {
+		n.handOverSuspended(suspended)
 	}
 }
 
@@ -208,16 +221,22 @@ func (w *Writer) setSuspended(isSuspended bool) {
 
 // mayOmitRound reports whether a suspended writer can postpone its probes, because every member has answered the last ones.
 func (w *Writer) mayOmitRound() bool {
-	return w.isSuspended && w.node.readClock()-w.probedAt < suspendedProbeInterval &&
+	interval := suspendedProbeInterval - time.Duration(w.channel.seed%uint64(pingInterval)) // The channels' probes must not form a burst.
+	return w.isSuspended && w.node.readClock()-w.probedAt < interval &&
 		!slices.ContainsFunc(w.followers, func(f *follower) bool { return f.confirmed.Round < w.round })
 }
 
-// findRelievingSuccessor returns a member that has the CPU time to run a suspended channel, or nil.
-func (w *Writer) findRelievingSuccessor() *follower {
-	if !w.isSuspended {
-		return nil
+// handOverSuspended offers the first few of the suspended channels to the peers that have spare CPU time, such as those of a zone that
+// has returned. A peer that has not loaded a channel's state takes the next offer.
+func (n *Node) handOverSuspended(suspended []*channel) {
+	idle := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool {
+		return !p.isRegistered || !n.isResponsive(p) || p.health != HealthGood || p.queueDelay > 0 || p.load.WriterCount >= n.load.WriterCount
+	})
+	for _, c := range suspended[:min(len(suspended), maxBusyTakeoverCount*len(idle), calculateShare(offeredShare, n.load.WriterCount))] {
+		if w := c.writer; w.isSuspended && c.takeover == nil && !c.state.IsClosing && n.areStatesFresh() {
+			n.send(idle[c.seed%uint64(len(idle))].Name, &Message{Type: TypeHandover, Key: w.key, ViewerCount: c.roundViewerCount()})
+		}
 	}
-	return w.selectFollower(func(p *peer) bool { return p.health == HealthGood && p.isEligibleWriter })
 }
 
 // CountSuspendedChannels returns the number of this node's writers that take no frames for lack of CPU time.

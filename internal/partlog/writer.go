@@ -293,7 +293,7 @@ func (w *Writer) isStalled() bool {
 		return true
 	}
 	return w.uncommittedCount() > 0 &&
-		w.node.measureSilence(max(w.node.congestion.committedAt, w.queuedRecord(w.committedCount).appendedAt)) > ProgressTimeout
+		w.node.measureSilence(max(w.node.congestion.committedAt, w.queuedRecord(w.committedCount).appendedAt)) > ProgressTimeout && !w.isWaitingForCPU()
 }
 
 // canReplaceStores reports whether the writer reaches peers and etcd, and no other node has begun to take over.

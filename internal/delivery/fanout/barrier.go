@@ -12,6 +12,8 @@ import (
 const (
 	// barrierInterval separates the periodic barriers of a node. Their rate does not depend on its viewers.
 	barrierInterval = 200 * time.Millisecond
+	// suspendedBarrierInterval applies to a suspended channel, whose next record ends it.
+	suspendedBarrierInterval = 4 * barrierInterval
 	// forwardingInterval is the least time between the barriers that a relay sends for its children, which bounds
 	// the load on an origin whatever the number of edges.
 	forwardingInterval = 50 * time.Millisecond
@@ -80,7 +82,7 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDu
 			batches.add(state.search.lastProbed, state.name)
 		}
 		hasNewWaiters := state.updateBarrierWaiters(now)
-		isDue := isPeriodicDue || len(probeTargets) > 0 || hasNewWaiters && isForwardingDue
+		isDue := isPeriodicDue && (!state.isSuspended || now-state.lastBarrierAt >= suspendedBarrierInterval) || len(probeTargets) > 0 || hasNewWaiters && isForwardingDue
 		if isDue && state.route.parent != nil {
 			batches.add(state.route.parent, state.name)
 		}

@@ -95,8 +95,11 @@ func (c *channel) observeQueueDelay(now time.Duration, sender *parent, confirmat
 	if confirmation.QueueDelay == 0 {
 		return
 	}
-	allowance := min(queueDelayFactor*confirmation.QueueDelay, maxProbeInterval)
-	c.search.minProbeInterval = allowance
+	allowance := min(queueDelayFactor*confirmation.QueueDelay, linkOptions.SilenceTimeout)
+	if confirmation.IsSuspended {
+		allowance += suspendedBarrierInterval + barrierInterval
+	}
+	c.search.minProbeInterval = min(allowance, maxProbeInterval)
 	if sender == c.route.parent && confirmation.Status != partlog.BarrierMoved {
 		c.route.excusedUntil = now + barrierInterval + allowance
 	}

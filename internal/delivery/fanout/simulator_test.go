@@ -48,7 +48,10 @@ type simulator struct {
 	writerName                      string
 	isAbsent, hasOnlyHistory        bool
 	channelID, channelFirstSequence uint64
-	requiresToken, isDeleted        bool
+	// isSuspended and queueDelay are what the writer reports.
+	isSuspended              bool
+	queueDelay               time.Duration
+	requiresToken, isDeleted bool
 
 	// handshakeDuration delays the first message of a connection. recordSendDuration is the time for which a record
 	// occupies its sender's link, which all of that node's messages share.
@@ -127,7 +130,7 @@ func (s *simulator) runFor(duration time.Duration) {
 }
 
 func (s *simulator) commitPart() {
-	if writer := s.writer; writer != nil && !writer.isDead && writer.pausedUntil <= s.now {
+	if writer := s.writer; writer != nil && !writer.isDead && writer.pausedUntil <= s.now && !s.isSuspended {
 		record := s.log.AppendParts(1)
 		s.commitTimes = append(s.commitTimes, s.now)
 		writer.schedule(s.now, func() {
@@ -163,12 +166,12 @@ func (s *simulator) confirm(origin *simulatedNode) partlog.Confirmation {
 	switch {
 	case s.isAbsent:
 		return partlog.Confirmation{Status: partlog.BarrierAbsent}
-	case origin == s.writer && s.hasOnlyHistory:
-		return partlog.Confirmation{HasOnlyHistory: true, ChannelID: s.channelID}
+	case origin == s.writer && (s.hasOnlyHistory || s.isSuspended):
+		return partlog.Confirmation{HasOnlyHistory: true, IsSuspended: s.isSuspended, QueueDelay: s.queueDelay, ChannelID: s.channelID}
 	case origin == s.writer:
 		return partlog.Confirmation{
 			Status: partlog.BarrierConfirmed, Position: s.log.Records[len(s.log.Records)-1].Position,
-			ChannelID: s.channelID, ChannelFirstSequence: s.channelFirstSequence, RequiresToken: s.requiresToken, IsDeleted: s.isDeleted,
+			ChannelID: s.channelID, ChannelFirstSequence: s.channelFirstSequence, QueueDelay: s.queueDelay, RequiresToken: s.requiresToken, IsDeleted: s.isDeleted,
 		}
 	case origin.tree.self.Name == s.writerName:
 		return partlog.Confirmation{Status: partlog.BarrierUnavailable}
@@ -312,6 +315,7 @@ func (c *simulatedConnection) send(sent message) {
 			return
 		}
 		c.parent.receivedBarrierCount++
+		c.parent.tree.recordViewerCounts(s.now, c.toChild, received)
 		c.parent.tree.startRootBarrier(c.toChild, received)(simulatedChannel, s.confirm(c.parent))
 	})
 }

@@ -150,6 +150,7 @@ func (t *tree) removeWatcher(name string, removed *watcher) {
 func (t *tree) addRecords(state *channel, records []*media.Record, isLive bool) {
 	var added []*media.Record
 	state.window, added = state.window.merge(state.listings.lastExpired(), records...)
+	state.isSuspended = state.isSuspended && (len(added) == 0 || !isLive)
 	state.removeFinishedFetches()
 	if len(added) > 0 {
 		t.evictPlayedPayloads(state)

@@ -9,7 +9,7 @@ import (
 )
 
 // queueDelayFactor is the longest silence of a live origin over its median queue delay.
-const queueDelayFactor = 24
+const queueDelayFactor = 16
 
 // notice tells an encoder that its origin lacks CPU time, so that a silence is no reason to leave.
 type notice struct {
@@ -19,16 +19,17 @@ type notice struct {
 	isPostponed bool
 }
 
-func (n notice) marshal() []byte {
-	var encoder codec.Encoder
-	encoder.Int(int64(n.silenceTimeout))
-	encoder.Bool(n.isPostponed)
-	return encoder.Buffer
+func (n *notice) visitFields(f *codec.Fields) {
+	f.Duration(1, &n.silenceTimeout, time.Millisecond)
+	f.Bool(2, &n.isPostponed)
 }
 
-func unmarshalNotice(body []byte) (notice, error) {
-	decoder := codec.NewDecoder(body)
-	return notice{silenceTimeout: min(time.Duration(decoder.Int()), maxSilenceTimeout), isPostponed: decoder.Bool()}, decoder.Err()
+func (n notice) marshal() []byte { return codec.Marshal(nil, n.visitFields) }
+
+func unmarshalNotice(body []byte) (decoded notice, err error) {
+	_, err = codec.Unmarshal(body, decoded.visitFields)
+	decoded.silenceTimeout = min(decoded.silenceTimeout, maxSilenceTimeout)
+	return decoded, err
 }
 
 // noticeSender holds the timeouts that an origin needs for itself, and for the writer to which it forwards.

@@ -37,6 +37,7 @@ func (h *host) canReachEtcd() bool { return h.world.now >= h.world.etcd.unreacha
 
 func (p *process) SwapState(swap partlog.StateSwap, done func(partlog.State, int64, error)) {
 	w, c := p.world, p.world.findChannel(swap.Channel)
+	p.charge(swapCost)
 	requests := slices.Clone(p.requests)
 	isStale := func() bool { return swap.ChannelRevision != 0 && swap.ChannelRevision != c.keyRevision }
 	apply := func() (isSwapped bool) {

@@ -26,9 +26,10 @@ type link struct {
 func (p *process) Send(nodeName string, message *partlog.Message) {
 	w, target := p.world, p.world.findHost(nodeName)
 	if target == p.host {
-		p.executeAfter(0, func() { p.node.Receive(message) })
+		w.schedule(0, func() { p.executeFirst(func() { p.node.Receive(message) }) })
 		return
 	}
+	p.charge(sendCost)
 	link, arrival := &w.network.links[p.index][target.index], w.now+w.drawLatency()
 	if w.now < link.blockedUntil {
 		if !link.isBuffering {

@@ -27,6 +27,8 @@ type host struct {
 	areReadsHung       bool
 	// capacity is that of the next process, or 0 for a random one.
 	capacity int
+	// coreCount is that of the next process.
+	coreCount float64
 }
 
 // process is one run of a node. It is the partlog.Environment of its Node.
@@ -39,7 +41,8 @@ type process struct {
 	clockRate  float64
 	wallOffset time.Duration
 
-	isPaused bool
+	processor processor
+	isPaused  bool
 	// backlog holds the events that arrived during a pause.
 	backlog []func()
 
@@ -90,6 +93,9 @@ func (h *host) start() {
 		LocatorCount: w.locatorCount, Random: rand.New(rand.NewPCG(p.bootID, 0)),
 	})
 	w.printEvent("%s starts", h.identity.Name)
+	if p.processor.coreCount = h.coreCount; w.measuresQueueDelay {
+		p.sampleQueueDelay()
+	}
 	p.repeat(partlog.TickInterval, p.node.Tick)
 	p.repeat(time.Second, func() {
 		p.store.DiscardUncommitted(p.node.FindEndIndex)
@@ -122,6 +128,8 @@ func (p *process) execute(run func()) {
 	case !p.isRunning():
 	case p.isPaused:
 		p.backlog = append(p.backlog, run)
+	case p.processor.coreCount > 0:
+		p.enqueue(&p.processor.tasks, run)
 	default:
 		run()
 	}
@@ -133,7 +141,7 @@ func (p *process) executeAfter(delay time.Duration, run func()) {
 
 func (p *process) repeat(interval time.Duration, run func()) {
 	var step, fire func()
-	fire = func() { p.execute(step) }
+	fire = func() { p.executeFirst(step) }
 	step = func() {
 		run()
 		p.world.schedule(interval, fire)

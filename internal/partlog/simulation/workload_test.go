@@ -106,7 +106,7 @@ func (b *broadcast) isEnded() bool { return b.last != nil && b.last.Kind == medi
 // runPackager appends a part every 200 ms, or a burst of them as after an uplink stall.
 func (b *broadcast) runPackager() {
 	w := b.channel.world
-	if !b.isActive() || b.channel.isWorkloadPaused {
+	if !b.isActive() || b.channel.isWorkloadPaused || w.hasSteadyWorkload {
 		return
 	}
 	if b.isEnded() && w.drawEvent(0.3) || !w.isHealed() && (w.drawEvent(0.002) || b.channel.isEmptyAfterEnd() && w.drawEvent(0.4)) {

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"vaselka/internal/cluster/topology"
@@ -41,6 +43,9 @@ type world struct {
 	// faultsEndedAt is the end of the faults. hasLostData is set once a fault has destroyed synced bytes or a node permanently.
 	faultsEndedAt time.Duration
 	hasLostData   bool
+
+	// hasSteadyWorkload leaves the records to the shows of a loadedWorld.
+	hasSteadyWorkload, measuresQueueDelay bool
 }
 
 type event struct {
@@ -160,7 +165,10 @@ func choose[T any](w *world, options []T) T { return options[w.random.IntN(len(o
 
 func (w *world) findHost(name string) *host { return w.hosts[name[len(name)-1]-'0'] }
 
-func (w *world) findChannel(name string) *channel { return w.channels[name[len(name)-1]-'0'] }
+func (w *world) findChannel(name string) *channel {
+	index, _ := strconv.Atoi(strings.TrimPrefix(name, "channel-")) // The world has named it.
+	return w.channels[index]
+}
 
 func (w *world) require(condition bool, format string, arguments ...any) {
 	if !condition {

@@ -28,6 +28,15 @@ func addSilence(f *fixture, partCount int) {
 	}
 }
 
+// addPlaceholder fetches a placeholder init section, and makes it the map after line in each playlist that has that line.
+func addPlaceholder(f *fixture, line string) {
+	name := fixtureTimeline + "/240p/init-1.mp4"
+	f.addResponse(name, getPartTime(12)).Media = &history.Media{Size: 1, IsPlaceholder: true}
+	for _, playlist := range f.playlists {
+		playlist.Text = strings.Replace(playlist.Text, line, line+`#EXT-X-MAP:URI="`+name+"\"\n", 1)
+	}
+}
+
 func addUplinkFault(f *fixture, channel string) {
 	f.addFault(getPartTime(-5), getPartTime(-1), history.Fault{UplinkChannel: channel})
 }
@@ -125,14 +134,15 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 		"404 for a live channel": {ruleUnclearRefusal, func(f *fixture) { f.addBlockingResponse(http.StatusNotFound, millisecond) }},
 		"not a playlist":         {ruleMalformedPlaylist, func(f *fixture) { f.playlists[12].Text = "<html>" }},
 
-		"corrupt frame":      {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Error = "frame differs" }},
-		"other channel":      {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Channel++ }},
-		"other rung":         {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Rung = "720p" }},
-		"frames never sent":  {ruleWrongContent, func(f *fixture) { f.events[1].Sent.FrameCount-- }},
-		"audio replaced":     {ruleLostAudio, func(f *fixture) { addSilence(f, maxSilentPartCount+1); addUplinkFault(f, "shop") }},
-		"frames skipped":     {ruleUnmarkedLoss, func(f *fixture) { f.shiftFrames(30) }},
-		"frames replayed":    {ruleRepeatedFrame, func(f *fixture) { f.shiftFrames(-30); f.markDiscontinuity() }},
-		"delta after a mark": {ruleUndecodable, func(f *fixture) { f.markDiscontinuity(); f.parts[15].Media.Runs[0].IsKeyframe = false }},
+		"placeholder for media": {ruleWrongContent, func(f *fixture) { addPlaceholder(f, "#EXTM3U\n") }},
+		"corrupt frame":         {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Error = "frame differs" }},
+		"other channel":         {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Channel++ }},
+		"other rung":            {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Rung = "720p" }},
+		"frames never sent":     {ruleWrongContent, func(f *fixture) { f.events[1].Sent.FrameCount-- }},
+		"audio replaced":        {ruleLostAudio, func(f *fixture) { addSilence(f, maxSilentPartCount+1); addUplinkFault(f, "shop") }},
+		"frames skipped":        {ruleUnmarkedLoss, func(f *fixture) { f.shiftFrames(30) }},
+		"frames replayed":       {ruleRepeatedFrame, func(f *fixture) { f.shiftFrames(-30); f.markDiscontinuity() }},
+		"delta after a mark":    {ruleUndecodable, func(f *fixture) { f.markDiscontinuity(); f.parts[15].Media.Runs[0].IsKeyframe = false }},
 		"loss behind an unfetched part": {ruleUnmarkedLoss, func(f *fixture) {
 			f.shiftFrames(6)
 			f.parts[14].Status = 0
@@ -184,14 +194,15 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 
 func TestAllowedBehaviorIsNoViolation(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
-		"playback at 0.95x":                     func(f *fixture) { f.displays[12].MediaDuration = 190 * millisecond },
-		"audio that follows in the next part":   func(f *fixture) { addSilence(f, 1); f.parts[0].Media.HasSilence = false },
-		"unchanged":                             func(*fixture) {},
-		"marked loss":                           func(f *fixture) { f.shiftFrames(30); f.markDiscontinuity() },
-		"short silence":                         func(f *fixture) { addSilence(f, maxSilentPartCount); addUplinkFault(f, "shop") },
-		"part not fetched":                      func(f *fixture) { f.parts[14].Status = 0 },
-		"power loss after the sync":             func(f *fixture) { f.addPowerLoss(13, 0) },
-		"power loss of a disk that was emptied": func(f *fixture) { f.addPowerLoss(0, getPartTime(12).Add(30*millisecond)) },
+		"playback at 0.95x":                        func(f *fixture) { f.displays[12].MediaDuration = 190 * millisecond },
+		"audio that follows in the next part":      func(f *fixture) { addSilence(f, 1); f.parts[0].Media.HasSilence = false },
+		"unchanged":                                func(*fixture) {},
+		"marked loss":                              func(f *fixture) { f.shiftFrames(30); f.markDiscontinuity() },
+		"short silence":                            func(f *fixture) { addSilence(f, maxSilentPartCount); addUplinkFault(f, "shop") },
+		"part not fetched":                         func(f *fixture) { f.parts[14].Status = 0 },
+		"power loss after the sync":                func(f *fixture) { f.addPowerLoss(13, 0) },
+		"power loss of a disk that was emptied":    func(f *fixture) { f.addPowerLoss(0, getPartTime(12).Add(30*millisecond)) },
+		"placeholder that no media is listed with": func(f *fixture) { addPlaceholder(f, "no such line") },
 		"whole segment": func(f *fixture) {
 			f.addResponse(fixtureTimeline+"/240p/102.m4s", getPartTime(20)).Media = newMedia("240p", 10, 5)
 		},

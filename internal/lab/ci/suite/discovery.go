@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -126,14 +127,21 @@ func (t *endToEndTest) applyDirective(text string) (isValid bool) {
 	return false
 }
 
-func readScenarioDuration(path string) (time.Duration, error) {
+var scenarioCoresPattern = regexp.MustCompile(`(?m)^# ci:cores ([1-9][0-9]{0,2})$`)
+
+// readScenario returns a scenario's duration, and the cores that its comment `# ci:cores COUNT` asks for.
+func readScenario(path string) (duration time.Duration, coreCount int, err error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	var scenario struct{ Duration time.Duration }
 	if err := yaml.Unmarshal(data, &scenario); err != nil {
-		return 0, fmt.Errorf("%s: %w", path, err)
+		return 0, 0, fmt.Errorf("%s: %w", path, err)
 	}
-	return scenario.Duration, nil
+	coreCount = scenarioCoreCount
+	if match := scenarioCoresPattern.FindSubmatch(data); match != nil {
+		coreCount, err = strconv.Atoi(string(match[1]))
+	}
+	return scenario.Duration, coreCount, err
 }

@@ -155,7 +155,7 @@ func (c Config) listScenarioJobs() (scenarioJobs []jobs.Job, err error) {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		scenarioPath := filepath.Join(directory, entry.Name())
-		duration, err := readScenarioDuration(scenarioPath)
+		duration, coreCount, err := readScenario(scenarioPath)
 		if err != nil {
 			return nil, err
 		}
@@ -164,7 +164,7 @@ func (c Config) listScenarioJobs() (scenarioJobs []jobs.Job, err error) {
 		}
 		name := "scenarios/" + strings.TrimSuffix(entry.Name(), ".yaml")
 		scenarioJobs = append(scenarioJobs, jobs.Job{
-			Name: name, Directory: c.Root, CoreCount: scenarioCoreCount, IsIsolated: true, ExpectedDuration: duration, Timeout: jobTimeout,
+			Name: name, Directory: c.Root, CoreCount: coreCount, IsIsolated: true, ExpectedDuration: duration, Timeout: jobTimeout,
 			Arguments: []string{filepath.Join(c.BinaryDirectory, "vaselka"), "bench", scenarioPath, "--output-dir", filepath.Join(c.LogDirectory, name)},
 		})
 	}

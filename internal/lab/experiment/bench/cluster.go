@@ -30,6 +30,9 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		if node.Role == topology.RoleEdge {
 			node.ExtraArguments = append(node.ExtraArguments, shape.EdgeArguments...)
 		}
+		if node.Role == topology.RoleOrigin {
+			node.ExtraArguments = append(node.ExtraArguments, shape.OriginArguments...)
+		}
 	}
 	if r.cluster, err = launcher.Start(ctx, config); err != nil {
 		return err

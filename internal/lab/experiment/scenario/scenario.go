@@ -210,6 +210,8 @@ type Cluster struct {
 	IngestCount int `yaml:"ingests"`
 	// EdgeArguments are further flags of each edge, such as --workers=1.
 	EdgeArguments []string `yaml:"edge_arguments"`
+	// OriginArguments are further flags of each origin, such as --store-capacity=1200.
+	OriginArguments []string `yaml:"origin_arguments"`
 }
 
 var defaultChannels = Channels{

@@ -10,6 +10,11 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/check/history"
+	"vaselka/internal/media"
+	"vaselka/internal/media/avc"
+	productfmp4 "vaselka/internal/media/fmp4"
 )
 
 func newTestSession() Session {
@@ -69,6 +74,19 @@ func TestLadderKbpsSetsDeclaredAndActualBitrates(t *testing.T) {
 			require.InEpsilon(t, expectedKbps, kbps, 0.04)
 		}
 	}
+}
+
+func TestInitSectionOfGapsIsDescribedAsAPlaceholder(t *testing.T) {
+	describe := func(format media.Format, rungName string) *history.Media {
+		section, err := productfmp4.BuildInitSection(&format.Video[1], nil)
+		require.NoError(t, err)
+		return DescribeInitSection(section, rungName)
+	}
+	placeholder := describe(avc.BuildPlaceholderFormat(GetLadder()), "360p")
+	require.Empty(t, placeholder.Error)
+	require.True(t, placeholder.IsPlaceholder)
+	require.NotEmpty(t, describe(avc.BuildPlaceholderFormat(GetLadder()), "240p").Error)
+	require.False(t, describe(new(newTestSession()).Format(), "360p").IsPlaceholder)
 }
 
 func TestPartsAreIncompressible(t *testing.T) {
