@@ -92,6 +92,12 @@ func (p *audioPlan) findFrame(position int64) int {
 	return index
 }
 
+// isOverdue reports whether over maxAudioDelay of the audio before videoTime has not been encoded.
+func (p *audioPlan) isOverdue(videoTime int64) bool {
+	index := p.findFrame(max(p.outputPosition, firstAudioPosition) + maxAudioDelay)
+	return index < len(p.frames) && p.frames[index].decodeTime < videoTime
+}
+
 // resolveOutput returns the host's timestamp of an encoded frame, unless it repeats an earlier one.
 func (p *audioPlan) resolveOutput(position int64) (decodeTime int64, isNew bool) {
 	position = unwrapTime(position, p.duration/ticksPerMillisecond)

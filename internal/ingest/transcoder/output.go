@@ -52,6 +52,8 @@ func (t *Transcoder) handleResult(received *result) {
 	if received.Kind == resultThumbnail {
 		t.config.OnThumbnail(slices.Concat(received.payloads...))
 		return
+	} else if received.Kind == resultEncoded {
+		t.waitForAudio(received.Index)
 	}
 	t.outputMutex.Lock()
 	defer t.outputMutex.Unlock()
@@ -66,6 +68,28 @@ func (t *Transcoder) handleResult(received *result) {
 	}
 }
 
+// waitForAudio keeps a frame from overtaking the audio that the host sent before it, as in a burst, because the packager would
+// replace that audio with silence. After one timeout, no frame waits until the audio encoder has an output again.
+func (t *Transcoder) waitForAudio(frameIndex int64) {
+	const timeout = time.Second
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for !t.isAudioStalled && !t.run.needsNextJob {
+		if position, isFound := t.video.findFrame(frameIndex); !isFound || !t.audio.isOverdue(t.video.frames[position].startTime) {
+			return
+		}
+		runEnd, hasProgress := t.run.ctx.Done(), false
+		t.mutex.Unlock()
+		select {
+		case _, hasProgress = <-t.audioProgress:
+		case <-time.After(timeout):
+		case <-runEnd:
+		}
+		t.mutex.Lock()
+		t.isAudioStalled = !hasProgress
+	}
+}
+
 func (t *Transcoder) resolveResult(received *result, now time.Time) []Output {
 	switch received.Kind {
 	case resultAudioConfig:
@@ -74,6 +98,11 @@ func (t *Transcoder) resolveResult(received *result, now time.Time) []Output {
 		}
 		return nil
 	case resultAudio:
+		select {
+		case t.audioProgress <- struct{}{}:
+		default:
+		}
+		t.isAudioStalled = false
 		// The next pipeline encodes the last audio again, which this one would pad with silence.
 		if t.run.needsNextJob {
 			return nil

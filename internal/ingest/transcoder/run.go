@@ -50,7 +50,7 @@ func (t *Transcoder) sendCommands(now time.Time) {
 		r.send(&command{Audio: next, data: frame.data})
 	}
 	for position, _ := t.video.findFrame(r.nextFrameIndex); position < len(t.video.frames) && !r.needsNextJob; {
-		if frame := &t.video.frames[position]; r.hasFrame || frame.picture.keyframeID >= t.video.firstPictureID {
+		if frame := &t.video.frames[position]; r.canDecode(frame.picture, t.video.firstPictureID) {
 			t.sendFrame(frame, now)
 			position++
 		} else {
@@ -63,6 +63,11 @@ func (t *Transcoder) sendCommands(now time.Time) {
 	if oldest := t.findDueFrame(); oldest != nil && (now.Sub(oldest.planTime) > maxBacklogAge || r.hasFrame && r.passedPictureID < t.video.firstPictureID-1) {
 		r.stop(errBehind)
 	}
+}
+
+// canDecode reports whether the pictures that shown needs have been sent, or still exist.
+func (r *run) canDecode(shown *picture, firstPictureID int64) bool {
+	return shown.keyframeID >= firstPictureID || r.hasFrame && (shown.id < r.nextPictureID || r.nextPictureID >= firstPictureID)
 }
 
 // sendFrame first sends the pictures that the frame needs. Those that the pacer has omitted by then cost no more than their decoding.

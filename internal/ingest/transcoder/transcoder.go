@@ -88,6 +88,8 @@ type Transcoder struct {
 	canPassThrough bool
 	// outputMutex keeps the outputs of concurrent results in order. It is locked before mutex.
 	outputMutex sync.Mutex
+	// audioProgress signals an output of the audio encoder.
+	audioProgress chan struct{}
 
 	mutex         sync.Mutex
 	video         videoPlan
@@ -104,6 +106,7 @@ type Transcoder struct {
 	nextOutputIndex, audioStartTime int64
 	audioConfig                     []byte
 	pendingAudio                    []Output
+	isAudioStalled                  bool
 	load                            loadMeter
 	// rejected measures the frames whose pictures the decoder did not output.
 	rejected shareMeter
@@ -114,7 +117,10 @@ func New(config Config) *Transcoder {
 	if len(config.Ladder) == 0 {
 		config.Ladder = DefaultLadder
 	}
-	t := &Transcoder{config: config, outputs: make(chan Output), reservation: reservation{channel: config.Channel}, video: videoPlan{startTime: config.StartTime}}
+	t := &Transcoder{
+		config: config, outputs: make(chan Output), audioProgress: make(chan struct{}, 1), reservation: reservation{channel: config.Channel},
+		video: videoPlan{startTime: config.StartTime},
+	}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	return t
 }

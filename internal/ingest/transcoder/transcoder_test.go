@@ -341,3 +341,24 @@ func TestAudioKeepsItsTimesAndHolesAndWaitsForItsVideo(t *testing.T) {
 		})
 	}
 }
+
+func TestVideoOfABurstWaitsForItsAudioUnlessThatHasStalled(t *testing.T) {
+	for _, audioDelay := range []time.Duration{300 * time.Millisecond, time.Minute} {
+		runStreamTest(t, func(t *testing.T, s *testStream) {
+			for index := range int64(150) {
+				s.write(media.Frame{Track: media.AudioTrack, DecodeTime: index * audioFrameDuration, Duration: audioFrameDuration, Data: []byte{1}})
+			}
+			s.writePictures(90)
+			startTime := time.Now()
+			defer time.AfterFunc(audioDelay, func() {
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				s.encodeAudio(150)
+			}).Stop()
+			for _, frame := range s.waiting {
+				s.waitForAudio(frame.Index)
+			}
+			require.Equal(t, min(audioDelay, time.Second), time.Since(startTime))
+		})
+	}
+}
