@@ -93,6 +93,9 @@ func TestStoppedVideoHoldsTheHostsLastPictureAtOnce(t *testing.T) {
 	for name, options := range codecOptions {
 		videos[name] = encodeCounter(t, 30, 1, options)
 	}
+	for _, name := range []string{"H.264", "H.264 with B-frames", "H.265 with B-frames"} {
+		videos[name+" in frame threads"] = encodeCounter(t, 30, 1, ",scale=1920:1080:flags=neighbor"+codecOptions[name])
+	}
 	for name, video := range videos {
 		input := addTone(t, video, frameCount/30.+0.2)
 		runWithEachFFmpeg(t, name, func(t *testing.T, executable string) {

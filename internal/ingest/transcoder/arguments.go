@@ -27,12 +27,18 @@ func calculateThreadCount(size pictureSize, minCount int) int {
 	return min(max(int(math.Ceil(size.megapixels()/megapixelsPerThread)), minCount), maxThreadCount)
 }
 
-// buildDecoderArguments selects slice threads, because each frame thread would hold a picture until the next one arrives.
+// countDecoderThreads returns the number of frame threads. In H.264, avcEndOfSequence takes one between two pictures.
+// VP8 has no packet that would push a picture through them.
+func (j *job) countDecoderThreads() int {
+	count := calculateThreadCount(j.Source.codedSize(), 1)
+	return map[media.VideoCodec]int{media.VideoH264: 2*count - 1, media.VideoH265: count, media.VideoVP8: 1}[j.Source.Codec]
+}
+
 func (j *job) buildDecoderArguments() string {
 	// A decoder pads each side by less than sidePadding. Larger pictures would cost more than was reserved.
 	const sidePadding = 128
-	arguments := fmt.Sprintf("%s -fflags +noparse+nofillin -thread_type slice -threads %d -max_pixels %d -noautorotate",
-		commonOptions, calculateThreadCount(j.Source.codedSize(), 1), (j.Source.Width+sidePadding)*(j.Source.Height+sidePadding))
+	arguments := fmt.Sprintf("%s -fflags +noparse+nofillin -thread_type frame -threads %d -max_pixels %d -noautorotate",
+		commonOptions, j.countDecoderThreads(), (j.Source.Width+sidePadding)*(j.Source.Height+sidePadding))
 	if j.Source.Codec == media.VideoH264 {
 		// See avcEndOfSequence for "strict". recoveryPoints decides which pictures are intact, in place of the decoder.
 		arguments += " -strict strict -flags2 +showall"

@@ -28,7 +28,8 @@ const (
 	timeStep, decodeOnlyFlag = 4, 1
 	// avcEndOfSequence, as a packet of its own, makes ffmpeg output the H.264 picture that it holds for reordering, and keeps all
 	// references. ffmpeg drops pictures if only some take this path, so "strict" makes it hold all unless the SPS forbids reordering.
-	avcEndOfSequence = "\x0a"
+	avcEndOfSequence        = "\x0a"
+	hevcAccessUnitDelimiter = "\x46\x01\x50"
 	// maxHeldPictureCount exceeds the largest reordering of H.264 and H.265.
 	maxHeldPictureCount = 20
 	// exitTimeout is the time in which a decoder that has processed its input exits once that is closed.
@@ -41,9 +42,9 @@ var errUndecodable = errors.New("ffmpeg cannot decode the host's video")
 // writePictures, and another the other methods.
 type decoder struct {
 	*process
-	codec       media.VideoCodec
-	pictureSize int
-	times       *bufio.Scanner
+	codec                    media.VideoCodec
+	threadCount, pictureSize int
+	times                    *bufio.Scanner
 	// writtenID is that of the newest picture that the process has taken, and outputID that of its newest output.
 	writtenID atomic.Int64
 	outputID  int64
@@ -60,8 +61,8 @@ func startDecoder(group *processGroup, work *job) (*decoder, error) {
 	}
 	size := work.topRung().pictureSize
 	d := &decoder{
-		process: started, codec: work.Source.Codec, pictureSize: size.Width * size.Height * 3 / 2, times: bufio.NewScanner(started.outputs[timesOutput]),
-		outputID: -1, presentationTimes: map[int64]int64{}, held: map[int64][]byte{},
+		process: started, codec: work.Source.Codec, threadCount: work.countDecoderThreads(), pictureSize: size.Width * size.Height * 3 / 2,
+		times: bufio.NewScanner(started.outputs[timesOutput]), outputID: -1, presentationTimes: map[int64]int64{}, held: map[int64][]byte{},
 	}
 	d.writtenID.Store(-1)
 	return d, nil
@@ -76,8 +77,16 @@ func (d *decoder) writePictures(commands <-chan *command) {
 			packetTime |= decodeOnlyFlag
 		}
 		data := append(buildBlockHeader(packetTime, next.Picture.IsKeyframe, len(next.data)), next.data...)
+		emptyUnit, emptyCount := startCode+hevcAccessUnitDelimiter, 0
 		if d.codec == media.VideoH264 {
-			data = append(append(data, buildBlockHeader(packetTime|timeStep/2|decodeOnlyFlag, false, len(startCode+avcEndOfSequence))...), startCode+avcEndOfSequence...)
+			emptyUnit, emptyCount = startCode+avcEndOfSequence, 1
+		}
+		if len(commands) == 0 {
+			// Each frame thread holds a packet until the next arrives. Pictures are thus decoded in parallel only if they wait.
+			emptyCount += d.threadCount - 1
+		}
+		for range emptyCount {
+			data = append(append(data, buildBlockHeader(packetTime|timeStep/2|decodeOnlyFlag, false, len(emptyUnit))...), emptyUnit...)
 		}
 		if _, err := d.input.Write(data); err == nil {
 			d.writtenID.Store(next.Picture.ID)
