@@ -1,5 +1,7 @@
 # From one rendition to a ladder
 
+[The pacer](pacer.md) has since replaced the single process that this entry describes.
+
 ## Problem
 
 A real host sends one rendition. At 2.5 Mbit/s it caps an ideal player at 82% deal reach with equal weights, against

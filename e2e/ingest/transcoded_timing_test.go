@@ -106,6 +106,8 @@ func TestTranscodedVideoHasEveryPictureInSegmentsOfOneSecond(t *testing.T) {
 }
 
 // The host waits for 11 s, and its video pauses for 12.5 s within one keyframe interval.
+//
+//ci:extended The backlog must be encoded within 1.4 s, which needs idle cores.
 func TestTranscodedVideoContinuesAfterALongPauseInABacklog(t *testing.T) {
 	t.Parallel()
 	const nodePause, resumeIndex = 11 * time.Second, 391
@@ -126,6 +128,7 @@ func TestTranscodedVideoContinuesAfterALongPauseInABacklog(t *testing.T) {
 	_, playlist := harness.FetchURL(t, current.PlaybackURL+"72p.m3u8")
 	require.False(t, strings.Contains(playlist, "GAP"), playlist)
 	parts := current.ListParts()
+	require.NotEmpty(t, parts)
 	indexes := slices.Compact(decodeCounterParts(t, parts[slices.IndexFunc(parts, func(part harness.RecordedPart) bool { return part.IsIndependent }):]))
 	position := slices.Index(indexes, resumeIndex)
 	require.Positive(t, position, "%v", indexes)

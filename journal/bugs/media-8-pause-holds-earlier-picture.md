@@ -36,3 +36,6 @@ discontinuity. SRT has one frame less delay.
 **Tests.** `TestPauseRepeatsTheHostsLastPictureAsAKeyframe` in `e2e/transcoder`, with three versions of ffmpeg, `TestRepeatedPauseWithoutAudioOutputsTheHostsLastPicture` and `TestShortPauseOfH265OutputsTheHostsLastPicture` beside it, and
 `TestLastPictureBeforeAPauseIsReturnedDuringIt` in `internal/ingest/srt`.
 The expected failure first required all 60 pictures, of which its host sends only 49 before the pause, so no fix could have passed it. It now counts the pictures that are published late.
+
+**Closed** by [a decoder that holds no picture](../pacer.md), which replaced the fillers and the tests above. `TestPausesHoldTheHostsLastPictureAtOnce` and
+`TestStoppedVideoHoldsTheHostsLastPictureAtOnce` in `e2e/transcoder` cover the cases that were open.

@@ -1,0 +1,66 @@
+# A decoder, a pacer and encoders
+
+## Problem
+
+One ffmpeg process decoded and encoded, and kept its newest pictures until others followed. Every pause therefore needed generated
+pictures to push them out, in three codecs, and H.265 with B-frames lost its decoder to them. The node guessed when a pause had begun,
+with five delays from 0.2 to 4 s. The output had the host's irregular times, so its keyframes and the packager's cuts disagreed. Each fix
+of [MEDIA-8](bugs/media-8-pause-holds-earlier-picture.md), [232](bugs/media-232-fragment-interval-is-a-pause.md),
+[281](bugs/media-281-segments-of-one-frame.md) and [282](bugs/media-282-native-client-repeats-segments.md) had left or caused another case.
+Changing an encoder meant decoding again from the host's keyframe.
+
+## A decoder that holds nothing
+
+A pacer that holds decoded pictures gains nothing while the decoder still holds the last ones. So the decoder outputs in decode
+order, and the pacer reorders.
+
+| Option | Result |
+|---|---|
+| Generated pictures, as before | They cannot flush H.265 with B-frames without ruining its state. |
+| An H.264 SPS without reordering | Not built. As recalled from ffmpeg's decoder, it drops each picture whose order count is below that of the last output. |
+| **H.264: a packet with only an end of sequence after each picture** | Chosen. ffmpeg 5.1, 7.1 and 9.0 then output the held picture and keep all references. |
+| **H.265: an SPS with `sps_max_num_reorder_pics` 0** | Chosen. That decoder has no such check. |
+| libavcodec through cgo | Not built. It would put the parser of hostile input into the node. |
+
+Both depend on ffmpeg's behaviour and not on a standard, so `e2e/transcoder` runs them with each version. That test has no timing: it gives
+the transcoder more input only once all but five frames have their output.
+
+The decoder first had slice threads, which leave a 4K stream with one slice on one core. It now has frame threads, and packets without a picture
+push the newest one through them when no other waits. `yadif` also holds a picture, so `kerndeint` replaced it. Their quality was not compared.
+
+The decoder must show all pictures, because its own idea of a recovery point does not survive that path. A stream that omits a reference picture then
+decoded to wrong content, where ffmpeg had dropped it by luck of the order counts. The node now follows `frame_num`. H.265 has no such check.
+
+## The pacer plans before decoding
+
+The pacer is pure, and works on times alone. Each frame names a picture, and the pipeline decodes only as far as that picture. This has three effects:
+
+- Decimated pictures are never scaled or piped, and those that are no reference are not decoded.
+- The pacer stays on the host's node, so a failed pipeline, local or remote, is replaced by sending the unanswered frames again.
+- The pipeline makes only two decisions: which frames it is too slow for, and so where a keyframe follows a loss.
+
+A frame takes the first picture from 0.9 durations before its time to 0.5 after it. With the nearest frame instead, a source whose phase lies on
+the boundary would repeat and decimate at every jitter. Always 30 frames/s would give every source of 25 a repeated picture in each six.
+
+## The cost of raw pictures in pipes
+
+Measurements follow.
+
+All rungs share one encoder process. One for each rung would pipe and scale the full picture five times. A change of the ladder
+starts the next process ahead of time, and moves to it at a keyframe.
+
+## Whose fault
+
+| Observation | Attribution |
+|---|---|
+| `frame_num` skips, or the decoder outputs a later picture in place of one | The host |
+| The decoder is silent for 2 s, and ends without output once its input is closed | The host |
+| It does not end, a process exits, an encoder omits a frame, or frames wait although the pipeline has them | The node |
+| No frames are planned | Nobody: the transcoder reports neither delay nor drops |
+
+## Wrong guesses
+
+- Audio got its own process so that neither track waits for the other. In the backlog of a paused node, 12 s of video then overtook it, and the
+  packager replaced it with silence. Video now waits for audio that the host sent before it, for at most 1 s.
+- The check of `frame_num` took the removed leading pictures of an open GOP for missing references.
+- A host whose video ends before its audio seemed to lose its last pictures. ffmpeg had written its encoder's lookahead after all audio.
