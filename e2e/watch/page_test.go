@@ -111,7 +111,7 @@ func testEmbeddedPlayer(t *testing.T, page *browser.Browser, routerURL, playlist
 			"index.html": {Data: []byte(`<video id="video"></video><script type="module" src="shop.js"></script>`)},
 			"player.js":  {Data: []byte(module)},
 			"shop.js": {Data: fmt.Appendf(nil, `import { Player } from %q;
-				globalThis.playback = new Player(video, { maxBitrate: 1e6, coreURL: "core.wasm" });
+				globalThis.playback = new Player(video, { maxBitrate: 1e6 });
 				playback.load(%q);`, moduleURL, routerURL+playlistPath)},
 		})
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

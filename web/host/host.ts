@@ -19,7 +19,8 @@ const reopenIntervalMs = 1000;
 const preview = getElement("preview") as HTMLVideoElement;
 const dialog = getElement("end-dialog") as HTMLDialogElement;
 const camera = new Camera();
-const channel = location.pathname.split("/")[2];
+// The prefix is that of a proxy before the router.
+const [, pathPrefix = "", channel = ""] = /^((?:\/[^/]+)*?)\/host\/([^/]*)\/?$/.exec(location.pathname) ?? [];
 const streamKey = new URLSearchParams(location.hash.slice(1)).get("key") ?? location.hash.slice(1);
 let cameraNotice = "Waiting for the camera and the microphone…";
 let isCameraBusy = false;
@@ -113,8 +114,9 @@ document.title = `Host of ${channel} · Vaselka Live`;
 setText("channel", channel);
 addEventListener("hashchange", () => location.reload());
 try {
-  startPage(new Publisher({ url: `/host/${channel}`, streamKey }));
+  startPage(new Publisher({ url: `${pathPrefix}/host/${channel}`, streamKey }));
 } catch {
   setText("state", stateLabels.refused);
-  setText("notice", "This link is incomplete. A host's link ends with /host/CHANNEL#key=KEY.");
+  showText("notice", "This link is incomplete. A host's link ends with /host/CHANNEL#key=KEY.");
 }
+document.body.classList.add("loaded");

@@ -69,6 +69,8 @@ export class SourceWriter {
     if (this.#source.readyState !== "open" || this.error || this.#isSuspended) return;
     try {
       if (!this.#buffer) {
+        // A browser may take a finite duration from the media, and then pause at the buffer's end as at that of a file.
+        this.#source.duration = Infinity;
         this.#buffer = this.#source.addSourceBuffer(this.#type);
         this.#buffer.addEventListener("updateend", () => this.#runOperations());
         this.#buffer.addEventListener("updateend", this.#handleUpdate);

@@ -22,3 +22,12 @@ test("an unlisted channel comes first, and a name stays one path segment", () =>
   const { channels } = parseFeed(new URL("https://live.example/watch/shop/?feed=../x"));
   assert.deepEqual(channels.map((channel) => channel.playlistURL), ["/live/shop/index.m3u8", "/live/..%2Fx/index.m3u8"]);
 });
+
+test("all URLs keep the path prefix of the page, which is never another host", () => {
+  for (const [path, prefix, name] of [["/tv/watch/shop", "/tv", "shop"], ["/watch/watch/", "", "watch"], ["/watch/watch/shop", "/watch", "shop"]]) {
+    const [channel] = parseFeed(new URL(`https://live.example${path}?token=T`)).channels;
+    assert.equal(new URL(channel.pageURL).pathname, `${prefix}/watch/${name}`);
+    assert.deepEqual([channel.playlistURL, channel.thumbnailURL], ["index.m3u8", "thumbnail.jpg"].map((file) => `${prefix}/t/T/live/${name}/${file}`));
+  }
+  assert.equal(parseFeed(new URL("https://live.example//other.example/watch/shop")).channels[0].name, "");
+});

@@ -20,9 +20,14 @@ function buildTrack(startMs: number, durationMs: number): Buffer {
 
 const rung = { name: "240p", bitrate: 300e3, codecs: "avc1.42c015" };
 let sourceBuffer: object;
+let sourceDuration = NaN;
 
 class FakeMediaSource extends EventTarget {
   readyState = "open";
+
+  set duration(seconds: number) {
+    sourceDuration = seconds;
+  }
 
   addSourceBuffer() {
     return sourceBuffer;
@@ -112,4 +117,12 @@ test("the date around a skip is that of the picture on the screen", async (conte
     video.currentTime = currentTime;
     assert.equal(Math.round(buffer.findDisplayedFrame(presentedTime)!.date), expectedDate, `at ${currentTime}, having presented ${presentedTime}`);
   }
+});
+
+test("the duration is infinite before the first append, so that an underrun is not the end of the media", async (context) => {
+  const durations: number[] = [];
+  sourceDuration = NaN;
+  const buffer = await createBuffer(context, { currentTime: 0 }, { appendBuffer: () => durations.push(sourceDuration) });
+  buffer.addPart(rung, { sequence: 0, partIndex: 0, date: 0, durationMs: 200, discontinuityCount: 0, isIndependent: true }, buildPart(0));
+  assert.deepEqual(durations, [Infinity, Infinity]);
 });

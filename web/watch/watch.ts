@@ -84,9 +84,14 @@ function addControls(): void {
     getElement("statistics-button").setAttribute("aria-pressed", String(!statistics.hidden));
     renderStatistics();
   };
-  let swipeStartY = 0;
-  addEventListener("pointerdown", ({ clientY }) => (swipeStartY = clientY));
-  addEventListener("pointerup", ({ clientY }) => Math.abs(swipeStartY - clientY) > minSwipePixels && changeChannel(Math.sign(swipeStartY - clientY)));
+  // It is undefined once a second finger has made the gesture something else, such as a zoom.
+  let swipeStartY: number | undefined;
+  addEventListener("pointerdown", ({ clientY, isPrimary }) => (swipeStartY = isPrimary ? clientY : undefined));
+  addEventListener("pointerup", ({ clientY }) => {
+    const distancePixels = (swipeStartY ?? clientY) - clientY;
+    swipeStartY = undefined;
+    if (Math.abs(distancePixels) > minSwipePixels) changeChannel(Math.sign(distancePixels));
+  });
   addEventListener("keydown", ({ key }) => (key === "ArrowDown" || key === "ArrowUp") && changeChannel(key === "ArrowDown" ? 1 : -1));
 }
 
@@ -101,7 +106,8 @@ function startPage(): void {
 }
 
 if (feed.channels[feed.index].name) startPage();
-else setText("notice", "This link names no channel. Check the link.");
+else Object.assign(getElement("notice"), { hidden: false, textContent: "This link names no channel. Check the link." });
+document.body.classList.add("loaded");
 
 // For the browser's console, and for tests.
 Object.assign(globalThis, { playback: player });

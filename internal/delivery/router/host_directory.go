@@ -21,7 +21,7 @@ var hostDirectoryHead = httpserver.NewHead(http.StatusOK, []httpserver.Field{
 	frontend.AllowOriginField, frontend.NoStoreField, {Name: "Content-Type", Value: "application/json"},
 })
 
-// HostDirectory tells a host where to publish, and how many viewers it has.
+// HostDirectory tells a host where to publish, how many viewers it has, and whether an edge can serve them.
 type HostDirectory struct {
 	Directory topology.Directory
 	// These return a node's newest report, or nil if the node has stopped reporting.
@@ -31,8 +31,15 @@ type HostDirectory struct {
 }
 
 type hostDirectoryBody struct {
-	WHIPURLs    []string `json:"whip_urls"`
-	ViewerCount *int     `json:"viewer_count,omitempty"`
+	WHIPURLs []string `json:"whip_urls"`
+	*hostAudience
+}
+
+// hostAudience is what the edges that report to this router say of a channel.
+type hostAudience struct {
+	ViewerCount int `json:"viewer_count"`
+	// CanDeliver is false if no edge reports, or if none that does can confirm that the channel is current.
+	CanDeliver bool `json:"can_deliver"`
 }
 
 // WrapPage returns the endpoint of /host/{channel}/ingest.json, which passes every other path to page.
@@ -49,8 +56,8 @@ func (d HostDirectory) WrapPage(page httpserver.Endpoint) httpserver.Endpoint {
 		}
 		query, _ := url.ParseQuery(request.Query)  // A malformed parameter is absent.
 		body, _ := json.Marshal(hostDirectoryBody{ // Its fields always encode.
-			WHIPURLs:    d.listWHIPURLs(channel, isClientOnTLS(request, d.IsBehindTLSProxy)),
-			ViewerCount: d.countViewers(channel, query.Get("audience_token")),
+			WHIPURLs:     d.listWHIPURLs(channel, isClientOnTLS(request, d.IsBehindTLSProxy)),
+			hostAudience: d.describeAudience(channel, query.Get("audience_token")),
 		})
 		respond(hostDirectoryHead.NewResponse(body))
 	}
@@ -76,9 +83,9 @@ func (d HostDirectory) listWHIPURLs(channel string, isTLS bool) []string {
 	return append(reporting, silent...)[:min(len(reporting)+len(silent), maxURLCount)]
 }
 
-// countViewers returns nil unless an ingest node has given audienceToken to the channel's host. A router cannot check a
+// describeAudience returns nil unless an ingest node has given audienceToken to the channel's host. A router cannot check a
 // stream key, and the size of a seller's audience is not public.
-func (d HostDirectory) countViewers(channel, audienceToken string) *int {
+func (d HostDirectory) describeAudience(channel, audienceToken string) *hostAudience {
 	isHost := slices.ContainsFunc(d.Directory.ListNodes(topology.RoleIngest), func(node topology.Node) bool {
 		report := d.FindIngestReport(node.Name)
 		return report != nil && report.AudienceTokens[audienceToken] == channel
@@ -86,11 +93,12 @@ func (d HostDirectory) countViewers(channel, audienceToken string) *int {
 	if !isHost {
 		return nil
 	}
-	viewerCount := 0
+	audience := &hostAudience{}
 	for _, edge := range d.Directory.ListNodes(topology.RoleEdge) {
 		if report := d.FindEdgeReport(edge.Name); report != nil {
-			viewerCount += report.Channels[channel].ViewerCount
+			audience.ViewerCount += report.Channels[channel].ViewerCount
+			audience.CanDeliver = audience.CanDeliver || !report.Channels[channel].IsStale
 		}
 	}
-	return &viewerCount
+	return audience
 }

@@ -31,7 +31,12 @@ func TestHostDirectory(t *testing.T) {
 	for _, channel := range []string{"shop", "other", "third"} {
 		assert.Equal(t, []string{"https://b:1935/whip?channel=" + channel, "https://c:1935/whip?channel=" + channel}, directory.listWHIPURLs(channel, true))
 	}
-	assert.Equal(t, new(7), directory.countViewers("shop", "token"))
-	assert.Nil(t, directory.countViewers("shop", ""))
-	assert.Nil(t, directory.countViewers("other", "token"))
+	assert.Equal(t, &hostAudience{ViewerCount: 7, CanDeliver: true}, directory.describeAudience("shop", "token"))
+	assert.Nil(t, directory.describeAudience("shop", ""))
+	assert.Nil(t, directory.describeAudience("other", "token"))
+
+	for name, report := range map[string]*status.Report{"silent edges": nil, "stale edges": {Channels: map[string]status.Channel{"shop": {IsStale: true}}}} {
+		directory.FindEdgeReport = func(string) *status.Report { return report }
+		assert.Equal(t, &hostAudience{}, directory.describeAudience("shop", "token"), name)
+	}
 }
