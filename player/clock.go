@@ -25,6 +25,8 @@ type liveClock struct {
 	offset time.Duration
 	// sourceDelay is the share of offset that the playlist attributes to the time from capture to ingest.
 	sourceDelay time.Duration
+	// upstreamDelay is the share that the edge attributes to the time from the writer to itself.
+	upstreamDelay time.Duration
 	// A discontinuity may change the encoder's clock, so parts before epochStart keep previousOffset.
 	epochStart     Position
 	previousOffset time.Duration
@@ -81,6 +83,13 @@ func (c *liveClock) addSample(now time.Duration, playlist *Playlist) time.Durati
 func (c *liveClock) followSourceDelay(playlist *Playlist) {
 	change := playlist.sourceDelay - c.sourceDelay
 	c.offset, c.previousOffset, c.sourceDelay = c.offset+change, c.previousOffset+change, playlist.sourceDelay
+}
+
+// followUpstreamDelay must precede addSample. An increase moves the arrival times later. Earlier ones need a sample,
+// because the edge may only have corrected an overestimate, and an offset that is too small would pass for a queue.
+func (c *liveClock) followUpstreamDelay(delay time.Duration) {
+	increase := max(0, delay-c.upstreamDelay)
+	c.offset, c.previousOffset, c.upstreamDelay = c.offset+increase, c.previousOffset+delay-c.upstreamDelay, delay
 }
 
 // followCorrection handles a date that steps back without a discontinuity. The earlier dates were too recent by that

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/media"
+	"vaselka/player"
 )
 
 func TestLatencyIncludesARoundTripThatHasGrown(t *testing.T) {
@@ -29,6 +30,33 @@ func TestLatencyIncludesARoundTripThatHasGrown(t *testing.T) {
 			latency := s.channel.dateOrigin.Add(s.now).Sub(status.CaptureDate)
 			assert.InDelta(t, latency.Seconds(), status.Latency.Seconds(), 0.1, "%s, round trip %v", name, roundTrip)
 		}
+	}
+}
+
+func TestLatencyIncludesTheDelayFromTheWriterToTheEdge(t *testing.T) {
+	const farDelay = 175 * time.Millisecond
+	s := newSession(t, "")
+	for _, step := range []struct {
+		name                 string
+		delay, reportedError time.Duration
+	}{
+		{"join", farDelay, 0},
+		{"nearer writer", 0, 0},
+		{"farther writer", farDelay, 0},
+		{"overestimate", farDelay, 100 * time.Millisecond},
+		{"corrected estimate", farDelay, 0},
+	} {
+		s.nextUpstreamDelay, s.upstreamDelayError = step.delay, step.reportedError
+		for range 30 {
+			s.runFor(time.Second)
+			if status := s.getStatus(); status.State == player.StatePlaying {
+				require.Less(t, s.channel.dateOrigin.Add(s.now).Sub(status.CaptureDate), deadline, step.name)
+			}
+		}
+		status := s.getStatus()
+		latency := s.channel.dateOrigin.Add(s.now).Sub(status.CaptureDate)
+		assert.InDelta(t, (latency + step.reportedError).Seconds(), status.Latency.Seconds(), 0.02, step.name)
+		assert.Equal(t, topRung, status.Rung, step.name)
 	}
 }
 

@@ -110,6 +110,12 @@ func (s *session) handleSendTime(request RequestID, sendTime time.Duration) {
 	}
 }
 
+func (s *session) handleUpstreamDelay(request RequestID, delay time.Duration) {
+	if index := s.findReload(request); index >= 0 {
+		s.reloads[index].upstreamDelay = delay
+	}
+}
+
 func (s *session) handlePlaylist(now time.Duration, request RequestID, playlist *Playlist) {
 	now = s.advance(now)
 	if answered, slot := s.takeReload(request); slot != nil {

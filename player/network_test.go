@@ -254,6 +254,9 @@ func (s *session) respond(request *heldRequest, size int, isLast bool, complete 
 	s.linkFreeTime = firstByteTime + time.Duration(float64(8*size)/s.bandwidth*float64(time.Second))
 	if request.byteCount == 0 {
 		fields := map[string]string{"Server-Timing": fmt.Sprint("sent;dur=", (s.now + s.edgeClockOffset).Milliseconds())}
+		if delay := s.upstreamDelay + s.upstreamDelayError; delay > 0 {
+			fields["Server-Timing"] += fmt.Sprint(", upstream;dur=", delay.Milliseconds())
+		}
 		if s.bitrateCeiling > 0 {
 			fields["CMSD-Dynamic"] = fmt.Sprint(`"edge";mb=`, s.bitrateCeiling/1000)
 		}

@@ -93,7 +93,7 @@ func (s *session) pathDelay() time.Duration {
 	if !s.playlist.isSourceDelayMeasured {
 		sourceDelay = max(sourceDelay, s.config.SourceDelay)
 	}
-	return sourceDelay + s.roundTrip.minimum/2 - s.deadlineExtension
+	return sourceDelay + s.clock.upstreamDelay + s.roundTrip.minimum/2 - s.deadlineExtension
 }
 
 // updateDeadlineExtension follows each new part. While no frame can be displayed in time, the deadline is extended by

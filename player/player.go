@@ -101,6 +101,7 @@ func (p *Player) HandleResponse(now time.Duration, request RequestID, status int
 	}
 	p.HandleHeaders(now, request, status)
 	p.HandleSendTime(request, ParseSendTime(getField("Server-Timing")))
+	p.HandleUpstreamDelay(request, ParseUpstreamDelay(getField("Server-Timing")))
 	p.HandleBitrateCeiling(request, ParseBitrateCeiling(getField("CMSD-Dynamic")))
 }
 
@@ -150,6 +151,12 @@ func (p *Player) HandleMultivariant(now time.Duration, request RequestID, multiv
 // player takes a late edge for a congested link, and lowers its bitrate. It causes no action.
 func (p *Player) HandleSendTime(request RequestID, sendTime time.Duration) {
 	p.findSession(request).handleSendTime(request, sendTime)
+}
+
+// HandleUpstreamDelay reports the result of ParseUpstreamDelay for a RequestPlaylist, before HandlePlaylist. Without it,
+// the player understates its latency by that delay. It causes no action.
+func (p *Player) HandleUpstreamDelay(request RequestID, delay time.Duration) {
+	p.findSession(request).handleUpstreamDelay(request, delay)
 }
 
 // HandleBitrateCeiling reports the result of ParseBitrateCeiling for a RequestPlaylist, before HandlePlaylist. The

@@ -23,6 +23,8 @@ type reload struct {
 	requestTime time.Duration
 	// sendTime is on the edge's clock, or 0.
 	sendTime time.Duration
+	// upstreamDelay is the time from the writer to the edge.
+	upstreamDelay time.Duration
 	// bitrateCeiling is in bit/s, or 0.
 	bitrateCeiling int
 }
@@ -126,6 +128,7 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 			// The bound limits the effect of a step of the edge's clock.
 			arrivalTime = max(now-playlist.partTarget, s.sendClock.removeQueueingDelay(now, answered))
 		}
+		s.clock.followUpstreamDelay(answered.upstreamDelay)
 		lag := s.clock.addSample(arrivalTime, playlist) + now - arrivalTime
 		linkLag := s.sendClock.measureLinkLag(now, answered, lag, now-s.arrivals.lastByteTime)
 		// On a long round trip the request comes after the part, which is no sign of a queue.

@@ -61,6 +61,7 @@ func recordSession(t *testing.T, seed uint64) *eventLog {
 		if random.Float64() < faultProbability {
 			s.runFor(time.Duration(random.Int64N(int64(time.Second))))
 			s.injectFault(draw)
+			s.nextUpstreamDelay = drawValue(draw, "upstream delay", s.nextUpstreamDelay, 0, 40*time.Millisecond, 175*time.Millisecond)
 		} else if random.IntN(10) == 0 {
 			s.clearFaults()
 		}

@@ -9,9 +9,22 @@ import (
 // ParseSendTime returns the time, on the edge's clock, that a playlist's Server-Timing field gives as "sent;dur=N" in
 // milliseconds. It returns 0 if there is none. Proxies may add other metrics to the field.
 func ParseSendTime(serverTiming string) time.Duration {
+	return parseTimingMetric(serverTiming, "sent;dur=")
+}
+
+// maxUpstreamDelay exceeds that of any edge that can confirm a playlist.
+const maxUpstreamDelay = time.Second
+
+// ParseUpstreamDelay returns the time from the channel's writer to the edge, which a playlist's Server-Timing field gives
+// as "upstream;dur=N" in milliseconds. It returns 0 if there is none, and at most 1 s.
+func ParseUpstreamDelay(serverTiming string) time.Duration {
+	return min(parseTimingMetric(serverTiming, "upstream;dur="), maxUpstreamDelay)
+}
+
+func parseTimingMetric(serverTiming, prefix string) time.Duration {
 	const bitCount = 42 // Differences of such values fit in a time.Duration.
 	for metric := range strings.SplitSeq(serverTiming, ",") {
-		if digits, isFound := strings.CutPrefix(strings.TrimSpace(metric), "sent;dur="); isFound {
+		if digits, isFound := strings.CutPrefix(strings.TrimSpace(metric), prefix); isFound {
 			if milliseconds, err := strconv.ParseUint(digits, 10, bitCount); err == nil {
 				return time.Duration(milliseconds) * time.Millisecond
 			}

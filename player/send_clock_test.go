@@ -20,6 +20,18 @@ func TestParseSendTime(t *testing.T) {
 	}
 }
 
+func TestParseUpstreamDelay(t *testing.T) {
+	for field, expected := range map[string]time.Duration{
+		"upstream;dur=175":             175 * time.Millisecond,
+		"sent;dur=7, upstream;dur=175": 175 * time.Millisecond,
+		"upstream;dur=86400000":        time.Second,
+		"upstream;dur=-5":              0,
+		"sent;dur=7":                   0,
+	} {
+		assert.Equal(t, expected, ParseUpstreamDelay(field), field)
+	}
+}
+
 func TestSendClockSeparatesServerDelayFromLinkLag(t *testing.T) {
 	const ms = time.Millisecond
 	var clock sendClock

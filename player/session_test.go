@@ -36,8 +36,11 @@ type session struct {
 	roundTrip       time.Duration
 	bandwidth       float64
 	edgeClockOffset time.Duration
-	linkFreeTime    time.Duration
-	bitrateCeiling  int
+	// upstreamDelay is the time from the writer to every edge, which report it too long by upstreamDelayError.
+	// It follows nextUpstreamDelay from the next part on.
+	upstreamDelay, nextUpstreamDelay, upstreamDelayError time.Duration
+	linkFreeTime                                         time.Duration
+	bitrateCeiling                                       int
 	// channelCount is 2 once the test has prefetched.
 	channelCount      int
 	retryAfter        string
@@ -107,14 +110,16 @@ func (s *session) publishPart() {
 		s.publish(media.KindPart, partDuration)
 	}
 	change := min(max(s.channel.targetBacklog-s.channel.backlog, -partDuration/2), partDuration/4)
-	s.runAt(s.now+partDuration+change, func() {
+	upstreamChange := max(s.nextUpstreamDelay-s.upstreamDelay, -partDuration/2)
+	s.runAt(s.now+partDuration+change+upstreamChange, func() {
 		s.channel.backlog += change
+		s.upstreamDelay += upstreamChange
 		s.publishPart()
 	})
 }
 
 func (s *session) publish(kind media.Kind, duration time.Duration) {
-	s.channel.append(kind, s.now-sourceDelay-s.channel.backlog-duration, duration)
+	s.channel.append(kind, s.now-sourceDelay-s.upstreamDelay-s.channel.backlog-duration, duration)
 	s.serveHeld()
 }
 

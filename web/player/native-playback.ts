@@ -2,7 +2,8 @@
 // show, so the page polls a playlist too.
 
 import { readTrackLayout } from "./boxes.js";
-import { parseMultivariant, parseShowState, type SegmentStart, type ShowState } from "./core/index.js";
+import { parseMultivariant, parseShowState, parseUpstreamDelay, type SegmentStart, type ShowState } from "./core/index.js";
+import { millisecond } from "./core/time.js";
 import { deadlineMs } from "./cues.js";
 import { requestOptions } from "./fetch-driver.js";
 import type { Playback, PlaybackObserver, PlaybackStatus } from "./playback.js";
@@ -106,8 +107,9 @@ export class NativePlayback implements Playback {
     this.#requestTime = performance.now();
     try {
       this.#playlistURL ||= await this.#findPlaylistURL(signal);
-      const show = parseShowState(await (await this.#fetchPlaylist(this.#playlistURL, signal)).text());
-      this.#adoptShowState(show);
+      const response = await this.#fetchPlaylist(this.#playlistURL, signal);
+      const show = parseShowState(await response.text());
+      this.#adoptShowState(show, parseUpstreamDelay(response.headers.get("Server-Timing") ?? "") / millisecond);
       const startIndex = show.completeSegmentCount - minSegmentCount;
       if (!show.hasEnded && startIndex >= 0) await this.#updateSource(show.mapURIs.slice(startIndex), show.segmentStarts.slice(startIndex), signal);
       this.#error = error && this.#video.error;
@@ -158,11 +160,12 @@ export class NativePlayback implements Playback {
     return `${edges[0].server}${edges[0].directory}${rungs[0].name}.m3u8?_HLS_skip=YES`;
   }
 
-  #adoptShowState(show: ShowState): void {
+  #adoptShowState(show: ShowState, upstreamDelayMs: number): void {
     const video = this.#video;
     [this.#show, this.#showRequestTime] = [show, this.#requestTime];
+    const liveDate = show.endDate + show.sourceDelayMs + upstreamDelayMs;
     // The playlist that waited least gives the best estimate.
-    this.#liveDateOffsetMs = Math.max(this.#liveDateOffsetMs - maxDriftRatio * pollIntervalMs, show.endDate + show.sourceDelayMs - performance.now());
+    this.#liveDateOffsetMs = Math.max(this.#liveDateOffsetMs - maxDriftRatio * pollIntervalMs, liveDate - performance.now());
     // After a stall, the client resumes where it stopped.
     const liveTime = video.seekable.length > 0 ? video.seekable.end(video.seekable.length - 1) : 0;
     const isBehind = Number.isFinite(liveTime) && 1000 * (liveTime - video.currentTime) > deadlineMs;

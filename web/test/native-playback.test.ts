@@ -28,7 +28,7 @@ for (const [segmentStarts, isWebKit, expectedSource, extraVariant = ""] of [
   test(`${isWebKit ? "WebKit" : "Chromium"}'s own client gets the source "${expectedSource}" for the segments ${segmentStarts}`, async (context) => {
     const video = { src: "", currentTime: 0, seekable: { length: 0 }, getStartDate: isWebKit ? () => new Date(0) : undefined };
     const fetchPlaylist = async (url: string) =>
-      ({ ok: true, url, text: async () => (url === routerURL ? multivariant + extraVariant : renderPlaylist(segmentStarts.split(" "))) }) as Response;
+      ({ ok: true, url, headers: new Map(), text: async () => (url === routerURL ? multivariant + extraVariant : renderPlaylist(segmentStarts.split(" "))) }) as unknown as Response;
     const fetchInitSection = context.mock.method(globalThis, "fetch", async () => ({ ok: true, arrayBuffer: async () => new ArrayBuffer(0) }));
     const playback = new NativePlayback(video as unknown as HTMLVideoElement, { fetchPlaylist, handleDelivery() {} });
     playback.load(routerURL);
@@ -57,4 +57,19 @@ test("a start that can have missed its keyframe is repeated twice before its err
     video.error = new Error("DEMUXER_ERROR_COULD_NOT_PARSE");
   }
   assert.deepEqual([startCount, playback.getStatus().error], [3, video.error]);
+});
+
+test("the live date includes the delay from the writer to the edge", async (context) => {
+  context.mock.method(performance, "now", () => 0);
+  const getLiveDate = async (serverTiming: string) => {
+    const fetchPlaylist = async (url: string) => ({
+      ok: true, url, headers: new Map([["Server-Timing", serverTiming]]), text: async () => (url === routerURL ? multivariant : renderPlaylist(["keyframe"])),
+    }) as unknown as Response;
+    const playback = new NativePlayback({ currentTime: 0, seekable: { length: 0 } } as HTMLVideoElement, { fetchPlaylist, handleDelivery() {} });
+    playback.load(routerURL);
+    playback.update();
+    await setImmediate();
+    return playback.getStatus().liveDate!;
+  };
+  assert.equal(await getLiveDate("upstream;dur=175") - await getLiveDate(""), 175);
 });

@@ -125,6 +125,21 @@ func TestHeadersOnBothServers(t *testing.T) {
 	}
 }
 
+func TestUpstreamDelayIsAServerTimingMetric(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		for delay, fields := range map[time.Duration][]httpserver.Field{
+			175 * time.Millisecond: {{Name: "Server-Timing", Value: "upstream;dur=175"}},
+			time.Millisecond:       nil,
+		} {
+			f.update(func(view *fanout.View) { view.UpstreamDelay = delay })
+			f.publishParts(1)
+			f.confirm()
+			expected := httpserver.NewHead(http.StatusOK, append(buildPlaylistFields(variantBlocking), fields...))
+			require.Equal(f, expected, f.get(playlistPath+"?_HLS_msn=106").response().Head)
+		}
+	})
+}
+
 func TestCeilingIsACMSDField(t *testing.T) {
 	runFixture(t, Config{Name: "edge-1", MaxEgressMbps: 1, MaxViewerCount: 10}, func(f *fixture) {
 		setBitrates(f.log.Records, 300e3, 1400e3)

@@ -14,6 +14,9 @@ import (
 	"vaselka/internal/transport/httpserver"
 )
 
+// minReportedUpstreamDelay saves the bytes of a header field at an edge that is in its writer's region.
+const minReportedUpstreamDelay = 5 * time.Millisecond
+
 // playlistVariant is a set of flags that selects one of the responses that carry a playlist.
 type playlistVariant uint8
 
@@ -42,6 +45,8 @@ type playlistSet struct {
 	records  []*media.Record
 	last     *media.Record
 	lastPart media.Position
+	// upstreamDelay is that of the view in which last arrived.
+	upstreamDelay time.Duration
 	// sources is a list of the responses that have been requested, linked by playlistSource.next.
 	sources atomic.Pointer[playlistSource]
 }
@@ -70,7 +75,7 @@ func newPlaylistSet(owner *channel, view fanout.View) *playlistSet {
 		return nil
 	}
 	last := view.Window.Last()
-	return &playlistSet{channel: owner, records: records, last: last, lastPart: hls.GetLastListedPart(&last.Header)}
+	return &playlistSet{channel: owner, records: records, last: last, lastPart: hls.GetLastListedPart(&last.Header), upstreamDelay: view.UpstreamDelay}
 }
 
 // hasPlaylist reports whether rung is in the ladder, or is empty.
@@ -125,9 +130,8 @@ func (*newestPlaylist) GetRefusal() *httpserver.Response { return noWindowRespon
 // build takes the body from a simpler response where there is one, so each text is rendered and compressed once.
 func (s *playlistSource) build() {
 	head, bodyVariant := playlistHeads[s.variant], s.variant&^variantBlocking
-	if s.ceilingKbps > 0 {
-		ceiling := httpserver.Field{Name: "CMSD-Dynamic", Value: fmt.Sprintf("%q;mb=%d", s.set.channel.config.Name, s.ceilingKbps)}
-		head = httpserver.NewHead(http.StatusOK, append(buildPlaylistFields(s.variant), ceiling))
+	if fields := s.buildOptionalFields(); len(fields) > 0 {
+		head = httpserver.NewHead(http.StatusOK, append(buildPlaylistFields(s.variant), fields...))
 	}
 	switch {
 	case s.ceilingKbps > 0 || s.variant != bodyVariant:
@@ -137,6 +141,16 @@ func (s *playlistSource) build() {
 	default:
 		s.response = head.NewResponse(s.render())
 	}
+}
+
+func (s *playlistSource) buildOptionalFields() (fields []httpserver.Field) {
+	if s.ceilingKbps > 0 {
+		fields = append(fields, httpserver.Field{Name: "CMSD-Dynamic", Value: fmt.Sprintf("%q;mb=%d", s.set.channel.config.Name, s.ceilingKbps)})
+	}
+	if delay := s.set.upstreamDelay; delay >= minReportedUpstreamDelay {
+		fields = append(fields, httpserver.Field{Name: "Server-Timing", Value: fmt.Sprintf("upstream;dur=%d", delay.Milliseconds())})
+	}
+	return fields
 }
 
 func (s *playlistSource) buildBody(variant playlistVariant) []byte {

@@ -164,6 +164,7 @@ func (n *Node) buildView(state *channel) View {
 	view.FetchPayload = func(rungs media.RungSet, position media.Position) {
 		n.update(func(*tree, time.Duration) { state.fetchPayload(rungs, position) })
 	}
+	view.UpstreamDelay = state.upstream.getEstimate()
 	view.RequiresToken, view.IsDeleted = state.requiresToken, state.isDeleted
 	if !state.isAbsent {
 		view.Window = state.window

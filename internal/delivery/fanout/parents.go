@@ -8,6 +8,7 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
+	"vaselka/internal/partlog"
 )
 
 // idleParentTimeout closes the link to a parent that has been sent no barrier.
@@ -113,6 +114,9 @@ func (t *tree) handleParentMessage(now time.Duration, sender *parent, received m
 	}
 	if received.messageType == typeBarrierResult {
 		t.handleBarrierResult(now, state, sender, received)
+		if received.confirmation.Status == partlog.BarrierConfirmed && sender == state.route.parent {
+			state.upstream.addRoundTrip(now, now-received.barrierStart)
+		}
 		return
 	}
 	if state.route.parent != sender || !state.route.isSubscribed {

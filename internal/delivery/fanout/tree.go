@@ -87,6 +87,8 @@ type channel struct {
 
 	route  route
 	search search
+	// upstream follows the barriers that the parent has passed.
+	upstream upstreamDelay
 	// timerAt is zero unless the channel is in tree.timers, at timerIndex.
 	timerAt    time.Duration
 	timerIndex int

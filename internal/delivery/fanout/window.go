@@ -16,6 +16,8 @@ type View struct {
 	// ConfirmedAt is the start time of the newest successful read barrier that the view satisfies: Window holds
 	// every record that was committed before then, or the channel was absent. It is zero until the first barrier.
 	ConfirmedAt time.Time
+	// UpstreamDelay estimates the time that a record needs from the writer to this node.
+	UpstreamDelay time.Duration
 	// IsAbsent reports that the channel does not exist or is not broadcasting. Window is then empty.
 	IsAbsent bool
 	// IsUnlisted reports that Window ends a broadcast which has only media left, and no playlists.

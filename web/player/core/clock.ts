@@ -19,6 +19,8 @@ export class LiveClock {
   #offset: Duration = 0;
   /** The share of the offset that the playlist attributes to the time from capture to ingest. */
   sourceDelay: Duration = 0;
+  /** The share that the edge attributes to the time from the writer to itself. */
+  upstreamDelay: Duration = 0;
   /** How much too late the offset may still be. The first playlist's newest part is up to one part old, and each sample halves that. */
   joinError: Duration = 0;
   /** A discontinuity may change the encoder's clock, so parts before epochStart keep previousOffset. */
@@ -60,6 +62,16 @@ export class LiveClock {
       this.#startWindow(now);
     }
     return sample - this.#offset;
+  }
+
+  /**
+   * It must precede addSample. An increase moves the arrival times later. Earlier ones need a sample, because the edge
+   * may only have corrected an overestimate, and an offset that is too small would pass for a queue.
+   */
+  followUpstreamDelay(delay: Duration): void {
+    this.#offset += Math.max(0, delay - this.upstreamDelay);
+    this.#previousOffset += delay - this.upstreamDelay;
+    this.upstreamDelay = delay;
   }
 
   /** Returns the time at which the part's first byte arrives if it is requested in advance and meets no queue. */

@@ -2,7 +2,7 @@ import { findConnection, releasePrevious } from "./connection.js";
 import type { Driver, Environment, Settings } from "./driver.js";
 import { handleMediaRefusal, handlePlaylistRefusal, recordDisconnection, recordReceipt, type Refusal } from "./events.js";
 import { describeActive, recordConnected } from "./failover.js";
-import { parseBitrateCeiling, parseSendTime } from "./fields.js";
+import { parseBitrateCeiling, parseSendTime, parseUpstreamDelay } from "./fields.js";
 import { adoptMultivariant } from "./ladder.js";
 import { completeEntry, recordProgress } from "./measurement.js";
 import { parseMultivariant, parseSource, type Source } from "./multivariant.js";
@@ -129,6 +129,7 @@ export class Core {
     if (reload) {
       recordReceipt(session, now, reload.connection);
       reload.sendTime = parseSendTime(getField("Server-Timing"));
+      reload.upstreamDelay = parseUpstreamDelay(getField("Server-Timing"));
       reload.bitrateCeiling = parseBitrateCeiling(getField("CMSD-Dynamic"));
     }
   }

@@ -7,3 +7,4 @@ export type { CoreRequest, DecodedPart, Driver, Environment, Settings } from "./
 export { type Multivariant, parseMultivariant, type Rung } from "./multivariant.js";
 export { parseShowState, type SegmentStart, type ShowState } from "./playlist-parser.js";
 export type { CoreStatus } from "./status.js";
+export { parseUpstreamDelay } from "./fields.js";

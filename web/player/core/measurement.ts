@@ -59,7 +59,7 @@ export function describeTransfer({ clock, sendClock, roundTrip, arrivals }: Sess
 
 /** Returns the least time from the capture of a part's end to its arrival, less the deadline's extension. */
 export function getPathDelay({ clock, roundTrip, deadlineExtension }: Session): Duration {
-  return clock.sourceDelay + divideDuration(roundTrip.minimum, 2) - deadlineExtension;
+  return clock.sourceDelay + clock.upstreamDelay + divideDuration(roundTrip.minimum, 2) - deadlineExtension;
 }
 
 export function getSourceDelayError({ playlist }: JoinedSession): Duration {
@@ -101,7 +101,7 @@ export function describeFetch(session: JoinedSession, now: Duration, part: Part)
     oldestLag: toSeconds(measureOldestLag(session, now)),
     serverDelay: toSeconds(session.sendClock.peakServerDelay),
     allowedLag: deadline - toSeconds(getPathDelay(session) + part.duration + fromMilliseconds(session.player.settings.displayDelayMs)),
-    maxSourceDelay: toSeconds(session.clock.sourceDelay - session.deadlineExtension + getSourceDelayError(session)),
+    maxSourceDelay: toSeconds(session.clock.sourceDelay + session.clock.upstreamDelay - session.deadlineExtension + getSourceDelayError(session)),
     queuedByteCount: sumRemainingBytes(session.queue),
   };
 }

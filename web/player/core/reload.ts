@@ -77,6 +77,7 @@ function recordNewPart(session: Session, now: Duration, reload: Reload, playlist
   const isJoining = getSequence(playlist.hint) < getSequence(session.joinPosition) + joinSegmentCount;
   // The bound limits the effect of a step of the edge's clock.
   const arrivalTime = Math.max(isJoining ? now - playlist.partTarget : now, session.sendClock.removeQueueingDelay(now, connection.id, reload.sendTime));
+  session.clock.followUpstreamDelay(reload.upstreamDelay);
   const lag = session.clock.addSample(arrivalTime, playlist) + now - arrivalTime;
   const linkLag = session.sendClock.measureLinkLag(now, connection.id, reload.sendTime, lag, now - session.arrivals.lastByteTime);
   // On a long round trip the request comes after the part, which is no sign of a queue.

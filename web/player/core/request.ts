@@ -37,5 +37,5 @@ export function requestPlaylist(session: Session, now: Duration, connection: Con
 }
 
 function addReload(session: Session, now: Duration, connection: Connection, request: number, isMultivariant: boolean): void {
-  session.reloads.push({ request, connection, isMultivariant, rung: session.rung, requestTime: now, sendTime: 0, bitrateCeiling: Infinity });
+  session.reloads.push({ request, connection, isMultivariant, rung: session.rung, requestTime: now, sendTime: 0, upstreamDelay: 0, bitrateCeiling: Infinity });
 }

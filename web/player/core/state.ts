@@ -45,6 +45,8 @@ export interface Reload {
   requestTime: Duration;
   /** On the edge's clock, or 0. */
   sendTime: Duration;
+  /** The time from the writer to the edge. */
+  upstreamDelay: Duration;
   bitrateCeiling: number;
 }
 

@@ -143,7 +143,7 @@ func (h *Header) setField(name, value string) {
 	case "cache-control":
 		h.CacheControl = value
 	case "server-timing":
-		h.ServerTiming = value
+		h.ServerTiming = strings.TrimPrefix(h.ServerTiming+","+value, ",")
 	case cmsdName:
 		h.CMSDDynamic = value
 	case "vaselka-reason":

@@ -161,7 +161,7 @@ func (d *download) finishBody() (document viewer.Document, err error) {
 		d.record.setText(parsed.Text)
 		document := viewer.Document{Playlist: parsed.Value, BitrateCeiling: player.ParseBitrateCeiling(d.header.CMSDDynamic)}
 		if d.transport.network.readsSendTimes {
-			document.SendTime = player.ParseSendTime(d.header.ServerTiming)
+			document.SendTime, document.UpstreamDelay = player.ParseSendTime(d.header.ServerTiming), player.ParseUpstreamDelay(d.header.ServerTiming)
 		}
 		return document, parsed.Err
 	case player.RequestSegment:

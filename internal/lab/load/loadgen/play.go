@@ -239,6 +239,7 @@ func (w *watcher) HandleEnd(id player.RequestID, document viewer.Document) {
 		w.player.HandleMultivariant(w.time(), id, document.Multivariant)
 	case player.RequestPlaylist:
 		w.player.HandleSendTime(id, document.SendTime)
+		w.player.HandleUpstreamDelay(id, document.UpstreamDelay)
 		w.player.HandleBitrateCeiling(id, document.BitrateCeiling)
 		w.player.HandlePlaylist(w.time(), id, document.Playlist)
 	default:

@@ -225,6 +225,7 @@ func (v *Viewer) complete(now time.Duration, piece *delivery) {
 		v.player.HandleMultivariant(now, piece.request, piece.document.Multivariant)
 	case piece.kind == player.RequestPlaylist:
 		v.player.HandleSendTime(piece.request, piece.document.SendTime)
+		v.player.HandleUpstreamDelay(piece.request, piece.document.UpstreamDelay)
 		v.player.HandleBitrateCeiling(piece.request, piece.document.BitrateCeiling)
 		v.player.HandlePlaylist(now, piece.request, piece.document.Playlist)
 	default:

@@ -15,6 +15,8 @@ type Document struct {
 	// SendTime is the edge's Server-Timing value for Playlist, or 0. A network model stands for the edge's socket too,
 	// so it adds the time at which that socket accepts the response. Its transport sets 0 or a negative correction.
 	SendTime time.Duration
+	// UpstreamDelay is the time from the writer to the edge that Server-Timing gives, or 0.
+	UpstreamDelay time.Duration
 	// BitrateCeiling is the edge's CMSD-Dynamic limit in bit/s, or 0.
 	BitrateCeiling int
 }
