@@ -46,7 +46,7 @@ test("a start that can have missed its keyframe is repeated twice before its err
     set src(_: string) { [this.error, startCount] = [null, startCount + 1]; },
   };
   const fetchPlaylist = async (url: string) =>
-    ({ ok: true, url, text: async () => (url === routerURL ? multivariant : renderPlaylist(["keyframe", "dependent", "dependent"])) }) as Response;
+    ({ ok: true, url, headers: new Map(), text: async () => (url === routerURL ? multivariant : renderPlaylist(["keyframe", "dependent", "dependent"])) }) as unknown as Response;
   context.mock.method(globalThis, "fetch", async () => ({ ok: true, arrayBuffer: async () => new ArrayBuffer(0) }));
   context.mock.method(performance, "now", () => timeMs);
   const playback = new NativePlayback(video as unknown as HTMLVideoElement, { fetchPlaylist, handleDelivery() {} });
