@@ -52,7 +52,12 @@ func replaceFile(path string, data []byte, syncFile func(*os.File) error) error 
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	return SyncDirectory(filepath.Dir(path), syncFile)
+}
+
+// SyncDirectory makes the names in a directory outlast a power loss.
+func SyncDirectory(path string, syncFile func(*os.File) error) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}

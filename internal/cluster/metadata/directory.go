@@ -41,7 +41,7 @@ type Directory struct {
 	previousLists map[topology.Role][]topology.Node
 }
 
-// directoryKey keeps two registrations of one name apart, which only an external etcd accepts. The origin or relay is listed.
+// directoryKey keeps two registrations of one name apart, which two concurrent requests can cause. The origin or relay is listed.
 type directoryKey struct {
 	name    string
 	isOther bool

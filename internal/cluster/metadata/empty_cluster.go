@@ -45,8 +45,8 @@ func (c *Channels) CheckPopulated(ctx context.Context) error {
 	if c.client.IsPopulated() {
 		return nil
 	}
-	isPopulated, err := c.client.ReadIsPopulated(ctx)
-	if err == nil && !isPopulated {
+	entry, err := NewTable[string](c.client, historyTableName).Get(ctx, historyKey)
+	if err == nil && !isPopulatedHistory(entry) {
 		return errNotPopulated
 	}
 	return err
@@ -64,12 +64,6 @@ func (c *Channels) WaitUntilSettled(ctx context.Context) error {
 		return ctx.Err()
 	}
 	return nil
-}
-
-// ReadIsPopulated asks etcd whether it is populated.
-func (c *Client) ReadIsPopulated(ctx context.Context) (bool, error) {
-	entry, err := NewTable[string](c, historyTableName).Get(ctx, historyKey)
-	return isPopulatedHistory(entry), err
 }
 
 // GetHistoryID returns the ID of the etcd cluster that answered the last probe, or "".
@@ -111,4 +105,31 @@ func (t *Table[T]) confirmAbsences(ctx context.Context) error {
 		return t.WaitUntilConfirmed(ctx) // The first confirmation may predate the end of the restore.
 	}
 	return nil
+}
+
+// withdrawnHistorySuffix marks an etcd that can never be populated, and whose members stop. It ends with
+// emptyHistorySuffix, and one comparison decides between it and the first channel.
+const withdrawnHistorySuffix = " withdrawn" + emptyHistorySuffix
+
+var errWithdrawn = errors.New("this control node has founded a second etcd cluster, and is stopping")
+
+// WithdrawIfEmpty marks the etcd of a member in this process as withdrawn, unless it is populated.
+func WithdrawIfEmpty(ctx context.Context, store LocalStore) error {
+	table := NewTable[string](nil, historyTableName)
+	entry, err := table.GetLocal(ctx, store, historyKey)
+	historyID, _, _ := strings.Cut(entry.Value, " ")
+	if err != nil || entry.Value != historyID+emptyHistorySuffix {
+		return err
+	}
+	write, err := table.BuildPut(historyKey, historyID+withdrawnHistorySuffix)
+	if err == nil {
+		_, err = store.Txn(ctx, table.buildTransaction(historyKey, entry.Revision, []Clause{write}))
+	}
+	return err
+}
+
+// ReadLocalHistory returns what a member in this process has applied. It needs no quorum.
+func ReadLocalHistory(ctx context.Context, store LocalStore) (isPopulated, isWithdrawn bool) {
+	entry, _ := NewTable[string](nil, historyTableName).GetLocal(ctx, store, historyKey) // After an error, neither is known.
+	return isPopulatedHistory(entry), strings.HasSuffix(entry.Value, withdrawnHistorySuffix)
 }

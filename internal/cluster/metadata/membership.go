@@ -85,23 +85,11 @@ func (c *Client) RemoveMember(ctx context.Context, name string, isRunning func(r
 	return true, c.removeMemberByID(ctx, members[index].ID)
 }
 
-// IsMemberAbsent is false unless a quorum of the cluster clusterID answers that it has no member memberID.
-func (c *Client) IsMemberAbsent(ctx context.Context, clusterID, memberID uint64) bool {
-	list, err := c.readMemberList(ctx)
-	return err == nil && list.Header.GetClusterId() == clusterID &&
-		!slices.ContainsFunc(list.Members, func(existing *etcdserverpb.Member) bool { return existing.ID == memberID })
-}
-
 func (c *Client) listMembers(ctx context.Context) ([]*etcdserverpb.Member, error) {
-	list, err := c.readMemberList(ctx)
-	return list.GetMembers(), err
-}
-
-func (c *Client) readMemberList(ctx context.Context) (*etcdserverpb.MemberListResponse, error) {
 	list, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.MemberListResponse, error) {
 		return member.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
 	})
-	return list, err
+	return list.GetMembers(), err
 }
 
 func (c *Client) removeMemberByID(ctx context.Context, id uint64) error {

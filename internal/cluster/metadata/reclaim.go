@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"vaselka/internal/transport/wait"
 )
 
 const (
@@ -58,10 +60,7 @@ func (t *Table[T]) RunReclaimer(ctx context.Context, retention time.Duration, is
 		if oldRevision, err = t.reclaimKeys(ctx, oldRevision, isUnused, merge); err != nil {
 			t.client.logger.Debug("unused keys were not reclaimed", "prefix", t.prefix, "error", err)
 		}
-		select {
-		case <-time.After(retention):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, retention)
 	}
 }
 

@@ -63,7 +63,14 @@ func (t *Table[T]) GetClient() *Client { return t.client }
 
 // Get reads one key. A key that does not exist is not an error.
 func (t *Table[T]) Get(ctx context.Context, key string) (Entry[T], error) {
-	response, err := t.client.readRange(ctx, t.buildGetRequest(key))
+	return t.GetAtRevision(ctx, key, 0)
+}
+
+// GetAtRevision reads one key as it was at an etcd revision that has not been compacted. Revision 0 is the present.
+func (t *Table[T]) GetAtRevision(ctx context.Context, key string, revision int64) (Entry[T], error) {
+	request := t.buildGetRequest(key)
+	request.Revision = revision
+	response, err := t.client.readRange(ctx, request)
 	if err != nil {
 		return Entry[T]{}, err
 	}
@@ -73,6 +80,7 @@ func (t *Table[T]) Get(ctx context.Context, key string) (Entry[T], error) {
 // LocalStore is an etcd member in this process.
 type LocalStore interface {
 	Range(context.Context, *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error)
+	Txn(context.Context, *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error)
 }
 
 // GetLocal is Get from what store has applied. It needs no quorum.
@@ -132,6 +140,14 @@ func (t *Table[T]) BuildPut(key string, value T) (Clause, error) {
 func (t *Table[T]) BuildDeletion(key string) Clause {
 	return Clause{operation: &etcdserverpb.RequestOp{
 		Request: &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: []byte(t.prefix + key)}},
+	}}
+}
+
+// BuildClearing returns the Clause that deletes all keys of the table.
+func (t *Table[T]) BuildClearing() Clause {
+	keys := t.buildListRequest()
+	return Clause{operation: &etcdserverpb.RequestOp{
+		Request: &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: keys.Key, RangeEnd: keys.RangeEnd}},
 	}}
 }
 

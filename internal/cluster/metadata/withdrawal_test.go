@@ -15,11 +15,13 @@ func TestEtcdIsEitherWithdrawnOrPopulated(t *testing.T) {
 		for _, hasChannel := range []bool{false, true} {
 			etcd := metadatatest.StartEtcdInMemory(t)
 			channels := metadata.NewChannels(etcd.NewClient(t))
+			require.NoError(t, metadata.SendProbe(t.Context(), channels.GetClient()))
 			if hasChannel {
 				require.NoError(t, channels.MarkPopulated(t.Context()))
 			}
-			require.NoError(t, etcd.NewClient(t).WithdrawIfEmpty(t.Context()))
-			require.Equal(t, !hasChannel, metadata.IsWithdrawn(t.Context(), etcd.Server.Server))
+			require.NoError(t, metadata.WithdrawIfEmpty(t.Context(), etcd.Server.Server))
+			isPopulated, isWithdrawn := metadata.ReadLocalHistory(t.Context(), etcd.Server.Server)
+			require.Equal(t, []bool{hasChannel, !hasChannel}, []bool{isPopulated, isWithdrawn})
 			isCreated, _ := channels.Create(t.Context(), "shop", metadata.Channel{ID: 1})
 			require.Equal(t, hasChannel, isCreated)
 		}

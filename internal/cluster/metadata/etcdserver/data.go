@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -25,6 +24,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/witness"
 )
 
@@ -152,9 +152,9 @@ func (d dataDirectory) writeCopy(output io.Writer, database backend.Backend) err
 	return err
 }
 
-// installCopy replaces the data of a stopped member with the output of writeCopy, unless that ends before minEnd. The member keeps its
+// installCopy replaces the data of a stopped member with the output of writeCopy, unless that ends before source.LogEnd. The member keeps its
 // identity, so the result is as if the leaders had sent it those entries. input must fail if it is truncated.
-func (d dataDirectory) installCopy(input *bufio.Reader, own raftLog, minEnd witness.Position) error {
+func (d dataDirectory) installCopy(input *bufio.Reader, own raftLog, source witness.MemberState) error {
 	log := raftLog{snapshot: new(walpb.Snapshot), state: new(raftpb.HardState)}
 	err := cmp.Or(protodelim.UnmarshalFrom(input, log.snapshot), protodelim.UnmarshalFrom(input, log.state))
 	for err == nil {
@@ -164,8 +164,8 @@ func (d dataDirectory) installCopy(input *bufio.Reader, own raftLog, minEnd witn
 		}
 		log.entries = append(log.entries, entry)
 	}
-	if err == nil && log.getEnd().IsBefore(minEnd) {
-		err = fmt.Errorf("the copy ends at %+v, expected at least %+v", log.getEnd(), minEnd)
+	if err == nil && log.getEnd().IsBefore(source.LogEnd) {
+		err = fmt.Errorf("the copy ends at %+v, expected at least %+v", log.getEnd(), source.LogEnd)
 	}
 	if err != nil {
 		return err
@@ -175,6 +175,9 @@ func (d dataDirectory) installCopy(input *bufio.Reader, own raftLog, minEnd witn
 	partial := dataDirectory(d.getPath("partial"))
 	defer os.RemoveAll(string(partial))
 	if err := cmp.Or(os.RemoveAll(d.getPath("member-replaced")), partial.createData(log, input)); err != nil {
+		return err
+	}
+	if err := metadata.WriteChecksummedFile(partial.getRecordPath(), source.Record); err != nil {
 		return err
 	}
 	if err := os.Rename(partial.getPath("member"), d.getPath("member-next")); err != nil {
@@ -194,7 +197,7 @@ func (d dataDirectory) createData(log raftLog, database io.Reader) error {
 	}
 	_, err = io.Copy(file, database)
 	identity, identityErr := proto.Marshal(log.identity)
-	if err := errors.Join(err, identityErr, file.Sync(), file.Close(), syncDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(err, identityErr, file.Sync(), file.Close(), metadata.SyncDirectory(filepath.Dir(path), (*os.File).Sync)); err != nil {
 		return err
 	}
 	writer, err := wal.Create(zap.NewNop(), d.getWALPath(), identity)
@@ -210,7 +213,7 @@ func (d dataDirectory) createData(log raftLog, database io.Reader) error {
 // completeInstallation puts a complete copy in use, instead of the member's data, which it keeps as "member-replaced". It continues
 // where a crash has interrupted it.
 func (d dataDirectory) completeInstallation() error {
-	if _, err := os.Stat(d.getPath("member-next")); errors.Is(err, fs.ErrNotExist) {
+	if !fileutil.Exist(d.getPath("member-next")) {
 		return nil
 	}
 	if fileutil.Exist(d.getPath("member")) {
@@ -218,13 +221,5 @@ func (d dataDirectory) completeInstallation() error {
 			return err
 		}
 	}
-	return cmp.Or(os.Rename(d.getPath("member-next"), d.getPath("member")), syncDirectory(string(d)))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return cmp.Or(os.Rename(d.getPath("member-next"), d.getPath("member")), metadata.SyncDirectory(string(d), (*os.File).Sync))
 }

@@ -76,16 +76,16 @@ func TestFailedCopyLeavesTheData(t *testing.T) {
 	f := newCopyFixture(t)
 	for _, length := range []int{0, 1, 100, len(f.content) - 1} {
 		truncated := io.MultiReader(bytes.NewReader(f.content[:length]), iotest.ErrReader(io.ErrUnexpectedEOF))
-		require.Error(t, f.directory.installCopy(bufio.NewReader(truncated), f.own, witness.Position{}), length)
+		require.Error(t, f.directory.installCopy(bufio.NewReader(truncated), f.own, witness.MemberState{}), length)
 	}
-	require.ErrorContains(t, f.directory.installCopy(bufio.NewReader(bytes.NewReader(f.content)), f.own, witness.Position{Term: 9}), "expected at least")
+	require.ErrorContains(t, f.directory.installCopy(bufio.NewReader(bytes.NewReader(f.content)), f.own, witness.MemberState{LogEnd: witness.Position{Term: 9}}), "expected at least")
 	require.False(t, f.hasLaterKey(t))
 }
 
 func TestInstallationOfACopyContinuesAfterACrash(t *testing.T) {
 	t.Parallel()
 	f := newCopyFixture(t)
-	require.NoError(t, f.directory.installCopy(bufio.NewReader(bytes.NewReader(f.content)), f.own, f.own.getEnd()))
+	require.NoError(t, f.directory.installCopy(bufio.NewReader(bytes.NewReader(f.content)), f.own, witness.MemberState{LogEnd: f.own.getEnd()}))
 	data, err := f.directory.readStoredData()
 	require.NoError(t, err)
 	require.Positive(t, data.snapshot.GetIndex())

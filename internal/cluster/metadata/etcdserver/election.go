@@ -89,9 +89,6 @@ func (m leaderMonitor) dial(ctx context.Context, id types.ID) (net.Conn, error) 
 	if member == nil {
 		return nil, net.ErrClosed
 	}
-	return newPeerDialer(m.tlsConfig, campaignInterval).DialContext(ctx, "tcp", strings.TrimPrefix(member.PeerURLs[0], raftScheme))
-}
-
-func newPeerDialer(tlsConfig *tls.Config, timeout time.Duration) *tls.Dialer {
-	return &tls.Dialer{NetDialer: &net.Dialer{Timeout: timeout}, Config: tlsConfig}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: campaignInterval}, Config: m.tlsConfig}
+	return dialer.DialContext(ctx, "tcp", strings.TrimPrefix(member.PeerURLs[0], raftScheme))
 }

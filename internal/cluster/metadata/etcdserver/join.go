@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -22,31 +21,11 @@ import (
 )
 
 const (
-	maxJoinAttemptCount = 20
 	// learnerStartTimeout is how long a joining member waits for another one to start, before it removes that one.
 	learnerStartTimeout = 5 * time.Second
 	// raftDialTimeout covers several attempts of etcd to reach a missing member, which are 100 ms apart.
 	raftDialTimeout = 400 * time.Millisecond
 )
-
-// startOrJoin repeats a failed join. etcd refuses to start with a list of members that has changed meanwhile, which
-// happens when two members replace themselves at once.
-func (m *Member) startOrJoin(ctx context.Context) (*embed.Etcd, error) {
-	for attempt := 1; ; attempt++ {
-		config, err := m.prepareStart(ctx)
-		if err != nil {
-			return nil, err
-		}
-		server, err := m.startServer(config)
-		if err == nil && config.isJoining && uint64(server.Server.MemberID()) != config.memberID {
-			server, err = nil, m.discardMember(server, config.memberID)
-		}
-		if err == nil || !config.isJoining || attempt == maxJoinAttemptCount || !wait.Sleep(ctx, retryDelay) {
-			return server, err
-		}
-		config.Logger.Warn("joining the etcd cluster failed; trying again", "attempt", attempt, "error", err)
-	}
-}
 
 // waitUntilVoting reports whether the member has caught up and has a vote before ctx ends. It promotes a learner.
 func (m *Member) waitUntilVoting(ctx context.Context, running *runningMember) bool {
@@ -56,7 +35,7 @@ func (m *Member) waitUntilVoting(ctx context.Context, running *runningMember) bo
 		return false
 	}
 	failureLog := rate.Sometimes{Interval: warningInterval}
-	for !isVoter(running.EtcdServer) {
+	for !running.isVoter() {
 		if err := m.client.PromoteMember(ctx, uint64(running.MemberID())); err != nil {
 			failureLog.Do(func() { m.config.Logger.Warn("this etcd member has no vote yet", "error", err) })
 		}
@@ -67,48 +46,44 @@ func (m *Member) waitUntilVoting(ctx context.Context, running *runningMember) bo
 	return true
 }
 
-// discardMember stops a joining member that has taken a predecessor's ID, and deletes the data that it has just created.
-// etcd reads the ID from any peer's member list, which is old if that peer is itself replaying the log.
-func (m *Member) discardMember(server *embed.Etcd, expectedID uint64) error {
-	err := fmt.Errorf("a peer assigned the member ID %s, expected %x", server.Server.MemberID(), expectedID)
-	server.Server.HardStop() // Close would wait for the member to become ready.
-	server.Close()
-	return errors.Join(err, os.RemoveAll(m.directory.getPath("member")))
-}
-
-// prepareStart waits until a member can start safely, and returns the configuration to start it with.
+// startOrJoin waits until a member can start safely, and starts it.
 //
 // An empty directory means either a new cluster or a lost disk. In the second case the member has forgotten its
 // votes and log, and under its old identity it could elect a leader that lacks committed writes. So it founds a
 // cluster only when every member has answered that it has no data, and otherwise joins the existing one as a new member.
-func (m *Member) prepareStart(ctx context.Context) (config Config, err error) {
-	if err := m.directory.completeInstallation(); err != nil {
-		return config, err
+func (m *Member) startOrJoin(ctx context.Context) (*embed.Etcd, error) {
+	config, err := m.config, m.directory.completeInstallation()
+	if err == nil && !m.directory.hasData() {
+		config.clusterToken, err = m.foundOrJoin(ctx)
 	}
-	if m.directory.hasData() {
-		return m.config, m.verifyData(ctx)
+	if err == nil && m.directory.hasData() {
+		err = m.verifyData(ctx)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return m.startServer(config)
+}
+
+// foundOrJoin returns the token of a new cluster, or gives the member a copy of a running one's data.
+func (m *Member) foundOrJoin(ctx context.Context) (clusterToken string, _ error) {
 	proposedToken, err := m.directory.loadOrCreateToken()
 	if err != nil {
-		return config, err
+		return "", err
 	}
-	m.setStoppedStatus(witness.MemberState{}, proposedToken)
-	if len(m.config.Members) == 1 {
-		config = m.config
-		config.clusterToken = rand.Text()
-		return config, m.checkIsAlone(ctx)
+	if m.setStoppedStatus(witness.MemberState{}, proposedToken); len(m.config.Members) == 1 {
+		return proposedToken, m.checkIsAlone(ctx)
 	}
 	var blockedAt time.Time
 	err = m.repeatWhileWaiting(ctx, "this etcd member has no data, and is waiting for the others", func() (err error) {
 		statuses := m.queryPeers(ctx, m.config.Members, 0)
-		if config = m.config; !slices.ContainsFunc(statuses, peerStatus.runsCluster) {
-			config.clusterToken, err = statuses.selectFoundingToken(config.Name)
-			return err
+		if slices.ContainsFunc(statuses, peerStatus.runsCluster) {
+			return m.joinCluster(ctx, statuses, &blockedAt)
 		}
-		config, err = m.addToCluster(ctx, &blockedAt)
+		clusterToken, err = statuses.selectFoundingToken(m.config.Name)
 		return err
 	})
-	return config, err
+	return clusterToken, err
 }
 
 // checkIsAlone fails if a member without data or other members would found a cluster beside a running one. The members
@@ -125,8 +100,9 @@ func (m *Member) checkIsAlone(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// addToCluster returns the configuration of a new member. blockedAt is when another learner first kept this one from joining.
-func (m *Member) addToCluster(ctx context.Context, blockedAt *time.Time) (Config, error) {
+// joinCluster adds a member, and in a later call copies the data of a peer that has applied that. blockedAt is when another learner
+// first kept this one from joining.
+func (m *Member) joinCluster(ctx context.Context, statuses peerStatuses, blockedAt *time.Time) error {
 	raftURLs := map[string]string{}
 	for name, address := range m.config.Members {
 		raftURLs[name] = raftScheme + address
@@ -138,11 +114,15 @@ func (m *Member) addToCluster(ctx context.Context, blockedAt *time.Time) (Config
 			err = errors.Join(err, m.client.RemoveStoppedLearner(ctx, func(raftURL string) bool { return m.isMemberRunning(ctx, raftURL) }))
 		}
 	}
-	if err != nil {
-		return m.config, err
+	for _, member := range members {
+		for _, source := range statuses {
+			if slices.Contains(member.PeerURLs, raftURLs[m.config.Name]) && source.hasMember(member.ID) {
+				m.config.Logger.Info("joining the existing etcd cluster as a new member", "source", source.Name)
+				return m.copyData(ctx, source, raftLog{identity: &etcdserverpb.Metadata{NodeID: &member.ID, ClusterID: &source.ClusterID}})
+			}
+		}
 	}
-	m.config.Logger.Info("joining the existing etcd cluster as a new member")
-	return m.config.withMembers(members), nil
+	return cmp.Or(err, errors.New("no member that answers has applied this one's addition"))
 }
 
 // loadOrCreateToken returns the cluster token that this member proposes. It survives a restart, because other members
@@ -154,18 +134,4 @@ func (d dataDirectory) loadOrCreateToken() (string, error) {
 	}
 	token := rand.Text()
 	return token, cmp.Or(os.MkdirAll(d.getPath("member"), 0o700), os.WriteFile(path, []byte(token), 0o600))
-}
-
-// withMembers returns the configuration that joins a running cluster, whose member list etcd requires it to match.
-func (c Config) withMembers(members []*etcdserverpb.Member) Config {
-	ownAddress := c.Members[c.Name]
-	c.isJoining, c.Members = true, map[string]string{c.Name: ownAddress}
-	for _, member := range members {
-		if address := strings.TrimPrefix(member.PeerURLs[0], raftScheme); address != ownAddress {
-			c.Members[cmp.Or(member.Name, fmt.Sprintf("%x", member.ID))] = address
-		} else {
-			c.memberID = member.ID
-		}
-	}
-	return c
 }

@@ -1,7 +1,6 @@
 package etcdserver
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
@@ -28,6 +28,8 @@ const (
 	clusterCheckDelay   = time.Second
 	firstWaitingWarning = 3 * time.Second
 	warningInterval     = 10 * time.Second
+	// peerReadTimeout ends a copy whose source has stopped sending.
+	peerReadTimeout = 10 * time.Second
 )
 
 var errNotRunning = errors.New("this node's etcd member is not running")
@@ -39,6 +41,7 @@ type Member struct {
 	// client knows the addresses of the other members.
 	client        *metadata.Client
 	tlsConfig     *tls.Config
+	peerTLSInfo   transport.TLSInfo
 	peerTransport *http.Transport
 	witnesses     *witnessService
 
@@ -51,7 +54,6 @@ type Member struct {
 	raftCaller atomic.Pointer[string]
 	// soleMemberRequests restarts etcd as the only member.
 	soleMemberRequests chan struct{}
-	otherClusterLog    rate.Sometimes
 }
 
 // runningMember is one run of etcd.
@@ -71,19 +73,28 @@ func (r *runningMember) isReady() bool {
 	}
 }
 
+func (r *runningMember) isVoter() bool {
+	own := r.Cluster().Member(r.MemberID())
+	return own != nil && !own.IsLearner
+}
+
 // NewMember returns a member that starts in Run.
 func NewMember(config Config, client *metadata.Client) (*Member, error) {
 	tlsConfig, err := pki.LoadNodeConfig(config.Certificate)
 	if err != nil {
 		return nil, err
 	}
+	_, peerTLSInfo, err := buildTLSInfo(config)
+	if err != nil {
+		return nil, err
+	}
+	peerTransport, err := transport.NewTimeoutTransport(peerTLSInfo, statusTimeout, peerReadTimeout, peerReadTimeout)
 	m := &Member{
-		config: config, directory: dataDirectory(config.DataDirectory), client: client, tlsConfig: tlsConfig,
-		peerTransport:      &http.Transport{DialTLSContext: newPeerDialer(tlsConfig, statusTimeout).DialContext, IdleConnTimeout: statusTimeout},
-		soleMemberRequests: make(chan struct{}), otherClusterLog: rate.Sometimes{Interval: warningInterval},
+		config: config, directory: dataDirectory(config.DataDirectory), client: client, tlsConfig: tlsConfig, peerTLSInfo: peerTLSInfo, peerTransport: peerTransport,
+		soleMemberRequests: make(chan struct{}),
 	}
 	m.witnesses = newWitnessService(m.readCurrentRecord)
-	return m, nil
+	return m, err
 }
 
 // Run runs the member until ctx ends or the member fails. It calls onJoined once the member has caught up with a quorum, and votes.
@@ -93,7 +104,6 @@ func (m *Member) Run(ctx context.Context, onJoined func()) error {
 		return err
 	}
 	defer peerServer.Close()
-	defer m.peerTransport.CloseIdleConnections()
 	onJoined = sync.OnceFunc(onJoined)
 	for start := m.startOrJoin; ; {
 		server, err := start(ctx)
@@ -146,15 +156,17 @@ func (m *Member) superviseServer(ctx context.Context, server *embed.Etcd, onJoin
 		m.stoppedStatus.Store(nil)
 		m.running.Store(nil)
 	}()
-	join := newJoinMonitor(server.Server, m.client, server.Config().ClusterState == embed.ClusterStateFlagExisting)
+	// A removed member's data no longer shows whether it was a learner.
+	var hasVoted atomic.Bool
+	hasVoted.Store(running.isVoter() || running.IsIDRemoved(uint64(running.MemberID())))
 	go leaderMonitor{server.Server, m.tlsConfig}.run(ctx)
 	failure := make(chan error, 1)
 	// etcd closes its store only after the goroutines of GoAttach have returned.
-	running.GoAttach(func() { failure <- m.monitorCluster(ctx, running, join) })
+	running.GoAttach(func() { failure <- m.monitorCluster(ctx, running) })
 	running.GoAttach(func() { m.maintainWitnesses(ctx, running) })
 	go func() {
 		if m.waitUntilVoting(ctx, running) {
-			join.mayHaveVoted.Store(true)
+			hasVoted.Store(true)
 			onJoined()
 		}
 	}()
@@ -173,7 +185,7 @@ func (m *Member) superviseServer(ctx context.Context, server *embed.Etcd, onJoin
 		}
 	case <-running.StoppingNotify():
 	}
-	return m.describeRemoval(join.mayHaveVoted.Load())
+	return m.describeRemoval(hasVoted.Load())
 }
 
 // useServer calls use while etcd's store is open, with a context that ends when etcd starts to stop.
@@ -196,10 +208,10 @@ func (m *Member) useServer(ctx context.Context, use func(context.Context, *runni
 }
 
 // monitorCluster returns the first reason to stop the member, or nil when ctx ends.
-func (m *Member) monitorCluster(ctx context.Context, running *runningMember, join *joinMonitor) error {
+func (m *Member) monitorCluster(ctx context.Context, running *runningMember) error {
 	addressLog := rate.Sometimes{Interval: warningInterval}
 	for {
-		if metadata.IsWithdrawn(ctx, running) {
+		if _, isWithdrawn := metadata.ReadLocalHistory(ctx, running); isWithdrawn {
 			return errWithdrawn
 		}
 		statuses := m.queryPeers(ctx, m.config.Members, 0)
@@ -207,7 +219,7 @@ func (m *Member) monitorCluster(ctx context.Context, running *runningMember, joi
 		if err != nil || !wait.Sleep(ctx, clusterCheckDelay) {
 			return err
 		}
-		if err := cmp.Or(join.checkJoin(ctx), m.checkReports(ctx, running)); err != nil {
+		if err := m.checkReports(ctx, running); err != nil {
 			return err
 		}
 		m.config.OnLeaderCheck(running.Leader() != 0)

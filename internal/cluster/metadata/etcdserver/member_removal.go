@@ -12,7 +12,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-var errBecomingSoleMember = errors.New("the other of two etcd members is being removed")
+var (
+	errBecomingSoleMember = errors.New("the other of two etcd members is being removed")
+	// errJoinCanceled makes a learner that has been removed in favour of another join again.
+	errJoinCanceled = errors.New("this etcd member was removed before it had a vote")
+)
 
 // RemoveNode takes the named node's vote, or its place among the witnesses, and reports whether it had one. It returns
 // metadata.ErrMemberIsRunning if the node's Raft port answers. A missing registration does not prove that it has stopped: a control

@@ -12,23 +12,21 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/witness"
 )
 
 // servePeers takes the place of etcd's Raft listener, which admits no further paths, and is closed until etcd starts.
 func (m *Member) servePeers() (io.Closer, error) {
-	_, tlsInfo, err := buildTLSInfo(m.config)
-	if err != nil {
-		return nil, err
-	}
 	listener, err := transport.NewListenerWithOpts(m.config.RaftListen, "https",
-		transport.WithTLSInfo(&tlsInfo), transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+		transport.WithTLSInfo(&m.peerTLSInfo), transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
 	if err != nil {
 		return nil, fmt.Errorf("listen for etcd members: %w", err)
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc(statusPath, m.serveStatus)
 	mux.HandleFunc(copyPath, m.serveCopy)
+	mux.HandleFunc(withdrawalPath, m.serveWithdrawal)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		if running := m.running.Load(); running != nil {
 			running.peerHandler.ServeHTTP(writer, request)
@@ -77,6 +75,7 @@ func (r *runningMember) updateStatus(ctx context.Context, status *peerStatus, te
 		status.LogEnd = record.Position
 	}
 	status.ClusterID, status.Members, status.ProposedToken = record.ClusterID, r.Cluster().Members(), ""
+	status.IsPopulated, _ = metadata.ReadLocalHistory(ctx, r)
 	status.IsRunning, status.HasHadQuorum = true, r.isReady()
 	return err
 }

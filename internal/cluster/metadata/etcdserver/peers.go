@@ -1,11 +1,11 @@
 package etcdserver
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	// statusPath and copyPath are served beside etcd's own paths on the Raft listener, also before etcd has started.
+	// These paths are served beside etcd's own paths on the Raft listener, also before etcd has started.
 	statusPath = "/vaselka/status"
 	copyPath   = "/vaselka/copy"
+	// withdrawalPath is followed by a cluster ID.
+	withdrawalPath = "/vaselka/withdraw/"
 	// quorumQuery makes the answer wait for a linearizable read.
 	quorumQuery = "quorum"
 	// statusTimeout covers a handshake and a linearizable read between regions that are 250 ms apart.
@@ -32,21 +34,17 @@ type peerStatus struct {
 	// ProposedToken is set while the node has no data.
 	ProposedToken string `json:"proposed_token,omitempty"`
 	// Members is empty until etcd has started.
-	Members []*membership.Member `json:"members,omitempty"`
+	Members     []*membership.Member `json:"members,omitempty"`
+	IsPopulated bool                 `json:"populated,omitempty"`
 
 	address string
 	err     error
 }
 
-// listClientURLs returns those of the members that have run, each of which has published its own through a quorum.
-func (s peerStatus) listClientURLs() (urls []string) {
-	for _, member := range s.Members {
-		urls = append(urls, member.ClientURLs...)
-	}
-	return urls
+// runsCluster reports whether any member has published its client URL, which needs a quorum.
+func (s peerStatus) runsCluster() bool {
+	return slices.ContainsFunc(s.Members, func(member *membership.Member) bool { return len(member.ClientURLs) > 0 })
 }
-
-func (s peerStatus) runsCluster() bool { return len(s.listClientURLs()) > 0 }
 
 func (s peerStatus) hasMember(id uint64) bool {
 	return slices.ContainsFunc(s.Members, func(member *membership.Member) bool { return member.ID == types.ID(id) })
@@ -96,7 +94,7 @@ func (s peerStatuses) findOtherQuorum(ownClusterID uint64) (_ peerStatus, isFoun
 func (m *Member) queryPeers(ctx context.Context, addresses map[string]string, quorumClusterID uint64) peerStatuses {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers, statuses := make(chan peerStatus, len(addresses)), map[string]peerStatus{}
+	answers, statuses := make(chan peerStatus, len(addresses)), peerStatuses{}
 	for name, address := range addresses {
 		go func() {
 			status := m.queryPeer(ctx, address, quorumClusterID != 0)
@@ -106,15 +104,12 @@ func (m *Member) queryPeers(ctx context.Context, addresses map[string]string, qu
 	}
 	for range addresses {
 		status := <-answers
-		if statuses[status.Name] = status; status.HasQuorum && status.ClusterID == quorumClusterID {
+		if statuses = append(statuses, status); status.HasQuorum && status.ClusterID == quorumClusterID {
 			return peerStatuses{status}
 		}
 	}
-	var sorted peerStatuses
-	for _, name := range slices.Sorted(maps.Keys(statuses)) {
-		sorted = append(sorted, statuses[name])
-	}
-	return sorted
+	slices.SortFunc(statuses, func(a, b peerStatus) int { return cmp.Compare(a.Name, b.Name) })
+	return statuses
 }
 
 func (m *Member) queryPeer(ctx context.Context, address string, testsQuorum bool) (status peerStatus) {

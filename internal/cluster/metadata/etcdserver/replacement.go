@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/url"
+	"io"
+	"net/http"
 
 	"vaselka/internal/cluster/metadata"
 )
@@ -22,51 +22,23 @@ func (m *Member) checkReplacement(ctx context.Context, statuses peerStatuses, cl
 		return nil
 	}
 	// A smaller cluster has been founded without asking every member, perhaps because its settings were missing.
-	if len(other.Members) < memberCount {
-		isPopulated, err := m.withdrawUnlessPopulated(ctx, other, hasLeader)
-		if err != nil && ctx.Err() == nil {
-			m.otherClusterLog.Do(func() {
-				m.config.Logger.Warn("a member of --etcd-members runs another etcd cluster, which cannot be read", "member", other.Name, "error", err)
-			})
+	if len(other.Members) < memberCount && !other.IsPopulated {
+		if hasLeader { // A recovery must outlast the return of one previous member.
+			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+			defer cancel()
+			_ = m.fetchFromPeer(ctx, other.address, fmt.Sprint(withdrawalPath, other.ClusterID), func(io.Reader) error { return nil }) // The next check repeats it.
 		}
-		if !isPopulated {
-			return nil
-		}
+		return nil
 	}
 	return fmt.Errorf("%s holds the etcd cluster %x, but other control nodes have been rebuilt as the cluster %x; if that one has the right data, delete this directory, and otherwise stop those nodes",
 		m.directory, clusterID, other.ClusterID)
 }
 
-// withdrawUnlessPopulated only reads unless hasQuorum, because a recovery must outlast the return of one previous member.
-func (m *Member) withdrawUnlessPopulated(ctx context.Context, other peerStatus, hasQuorum bool) (isPopulated bool, _ error) {
-	client, err := metadata.NewClient(listClientAddresses(other.listClientURLs(), other.address), m.tlsConfig, m.config.Logger)
-	if err != nil {
-		return false, err
-	}
-	defer client.Close()
-	status, err := client.ReadMemberStatus(ctx)
-	if err != nil {
-		return false, err
-	}
-	if status.Header.ClusterId != other.ClusterID {
-		return false, fmt.Errorf("%v serves the cluster %x, expected %x", other.listClientURLs(), status.Header.ClusterId, other.ClusterID)
-	}
-	if isPopulated, err = client.ReadIsPopulated(ctx); err == nil && !isPopulated && hasQuorum {
-		err = client.WithdrawIfEmpty(ctx)
-	}
-	return isPopulated, err
-}
-
-// listClientAddresses replaces a host that stands for all interfaces with that of raftAddress.
-func listClientAddresses(clientURLs []string, raftAddress string) (addresses []string) {
-	for _, text := range clientURLs {
-		if parsed, err := url.Parse(text); err == nil {
-			host := parsed.Hostname()
-			if host == "" || net.ParseIP(host).IsUnspecified() {
-				host, _, _ = net.SplitHostPort(raftAddress) // That address has just answered.
-			}
-			addresses = append(addresses, net.JoinHostPort(host, parsed.Port()))
+func (m *Member) serveWithdrawal(_ http.ResponseWriter, request *http.Request) {
+	_ = m.useServer(request.Context(), func(ctx context.Context, running *runningMember) error {
+		if request.URL.Path != fmt.Sprint(withdrawalPath, uint64(running.Cluster().ID())) {
+			return nil
 		}
-	}
-	return addresses
+		return metadata.WithdrawIfEmpty(ctx, running)
+	})
 }

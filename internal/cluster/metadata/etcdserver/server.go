@@ -53,9 +53,6 @@ type Config struct {
 	removesOtherMembers bool
 	// clusterToken distinguishes a new cluster from every earlier one at the same addresses.
 	clusterToken string
-	// isJoining makes a member without data join a running cluster, to which it has been added as memberID.
-	isJoining bool
-	memberID  uint64
 }
 
 // GatherMetrics returns etcd's own metrics.
@@ -90,9 +87,6 @@ func Start(config Config) (*embed.Etcd, error) {
 	etcdConfig.InitialCluster = strings.Join(members, ",")
 	etcdConfig.InitialClusterToken = config.clusterToken
 	etcdConfig.ForceNewCluster = config.removesOtherMembers
-	if config.isJoining {
-		etcdConfig.ClusterState = embed.ClusterStateFlagExisting
-	}
 
 	if etcdConfig.ClientTLSInfo, etcdConfig.PeerTLSInfo, err = buildTLSInfo(config); err != nil {
 		return nil, err

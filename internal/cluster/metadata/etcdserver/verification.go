@@ -20,12 +20,8 @@ import (
 
 // Any data that a member finds on its disk may be a restored snapshot. It starts etcd only as witness.Evidence.DecideStart allows.
 
-const (
-	// copyStallTimeout ends a copy whose source has stopped sending.
-	copyStallTimeout = 10 * time.Second
-	// reportDelay covers the longest delay between an origin's attempts to reach a member.
-	reportDelay = time.Second
-)
+// reportDelay covers the longest delay between an origin's attempts to reach a member.
+const reportDelay = time.Second
 
 // verifyData returns once the member's log contains every confirmed change.
 func (m *Member) verifyData(ctx context.Context) error {
@@ -35,19 +31,19 @@ func (m *Member) verifyData(ctx context.Context) error {
 	}
 	defer reports.Stop()
 	startedAt := time.Now()
-	var record witness.Record
-	_ = metadata.ReadChecksummedFile(m.directory.getRecordPath(), &record) // Data from before the first witness has none.
 	for isVerified := false; ; {
 		data, err := m.directory.readStoredData()
 		if err != nil {
 			return err
 		}
+		var record witness.Record
+		_ = metadata.ReadChecksummedFile(m.directory.getRecordPath(), &record) // Data from before the first witness has none.
 		m.setStoppedStatus(witness.MemberState{ClusterID: data.identity.GetClusterID(), LogEnd: data.getEnd(), Record: record}, "")
 		if isVerified {
 			return nil
 		}
 		if err := m.repeatWhileWaiting(ctx, "this etcd member's data may be old, so it is waiting", func() (err error) {
-			isVerified, err = m.tryVerification(ctx, data, &record, time.Since(startedAt) > reportDelay)
+			isVerified, err = m.tryVerification(ctx, data, time.Since(startedAt) > reportDelay)
 			return err
 		}); err != nil {
 			return err
@@ -56,7 +52,7 @@ func (m *Member) verifyData(ctx context.Context) error {
 }
 
 // tryVerification returns the reason to wait, or whether the member may start. Otherwise it has replaced its data and record.
-func (m *Member) tryVerification(ctx context.Context, data storedData, record *witness.Record, hasAwaitedReports bool) (isVerified bool, _ error) {
+func (m *Member) tryVerification(ctx context.Context, data storedData, hasAwaitedReports bool) (isVerified bool, _ error) {
 	evidence := witness.Evidence{Self: m.stoppedStatus.Load().MemberState, HasAwaitedReports: hasAwaitedReports, Waived: m.config.UnverifiedNodes}
 	addresses := map[string]string{}
 	for _, member := range data.members {
@@ -102,15 +98,7 @@ func (m *Member) tryVerification(ctx context.Context, data storedData, record *w
 	if !source.hasMember(data.identity.GetNodeID()) {
 		return false, fmt.Errorf("%s has newer data, in which this node is no member", source.Name)
 	}
-	if err := m.copyData(ctx, source, data.raftLog); err != nil {
-		return false, fmt.Errorf("copy the data of %s: %w", source.Name, err)
-	}
-	m.config.Logger.Info("this etcd member has caught up from another", "source", source.Name, "previous_index", data.getEnd().Index, "index", source.LogEnd.Index)
-	*record = source.Record
-	if err := metadata.WriteChecksummedFile(m.directory.getRecordPath(), record); err != nil {
-		return false, fatalError{err}
-	}
-	return decision.IsFinal, nil
+	return decision.IsFinal, m.copyData(ctx, source, data.raftLog)
 }
 
 // findConfiguredName also names a member that has never run.
@@ -123,19 +111,14 @@ func (m *Member) findConfiguredName(storedName, raftURL string) string {
 	return cmp.Or(storedName, strings.TrimPrefix(raftURL, raftScheme))
 }
 
+// copyData replaces the member's data and record with those of source.
 func (m *Member) copyData(ctx context.Context, source peerStatus, own raftLog) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	stall := time.AfterFunc(copyStallTimeout, func() { cancel(errors.New("the source has stopped sending")) })
-	defer stall.Stop()
-	return m.fetchFromPeer(ctx, source.address, copyPath, func(body io.Reader) error {
-		return m.directory.installCopy(bufio.NewReader(readerFunc(func(buffer []byte) (int, error) {
-			stall.Reset(copyStallTimeout)
-			return body.Read(buffer)
-		})), own, source.LogEnd)
+	err := m.fetchFromPeer(ctx, source.address, copyPath, func(body io.Reader) error {
+		return m.directory.installCopy(bufio.NewReader(body), own, source.MemberState)
 	})
+	if err != nil {
+		return fmt.Errorf("copy the data of %s: %w", source.Name, err)
+	}
+	m.config.Logger.Info("this etcd member has caught up from another", "source", source.Name, "previous_index", own.getEnd().Index, "index", source.LogEnd.Index)
+	return nil
 }
-
-type readerFunc func([]byte) (int, error)
-
-func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }

@@ -75,3 +75,15 @@ func TestStartWithoutAZoneNeedsAnAnswerThatNoSnapshotOfAMemberIncludes(t *testin
 		}
 	}
 }
+
+// The member's log has the new set, and its file still has the previous one, whose witnesses receive no later records.
+func TestStartFollowsTheWitnessesToTheirSuccessors(t *testing.T) {
+	previous, successors := parseNodes("a1 b1 c1"), parseNodes("a2 b2 c2")
+	last := Record{ClusterID: 1, Position: Position{2, 5}, Set: Set{Current: successors, Previous: previous}}
+	evidence := Evidence{Self: MemberState{Name: "a", ClusterID: 1, LogEnd: last.Position, Record: Record{ClusterID: 1, Set: Set{Current: previous}}}}
+	for _, node := range previous {
+		evidence.Reports = append(evidence.Reports, Report{Node: node, Record: last})
+	}
+	_, err := evidence.DecideStart()
+	require.ErrorContains(t, err, "=a2,b2,c2")
+}
