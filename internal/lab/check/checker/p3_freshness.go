@@ -67,7 +67,7 @@ func (c *checker) checkBlockingAnswer(e *exchange) {
 		// checkEndOfStream judges the end of a stream.
 		seen := c.findNewestBefore(e.channel.newest, e.sendInstant())
 		isImminent := seen.time != 0 && e.position.Sequence <= seen.position.Sequence+1
-		if isImminent && !e.isEndOfStream() && e.SendTime.Sub(seen.time) < retrievalWindow && !c.faults.isDeleted(e.channelName, period{seen.time, e.EndTime}) {
+		if isImminent && !e.isEndOfListedStream() && e.SendTime.Sub(seen.time) < retrievalWindow && !c.faults.isDeleted(e.channelName, period{seen.time, e.EndTime}) {
 			c.reportExchange(ruleUnclearRefusal, e, "status %d %q, although %v was listed at %v", e.Status, e.Text, seen.position, seen.time)
 		}
 	}

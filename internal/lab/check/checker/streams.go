@@ -7,11 +7,14 @@ import (
 )
 
 // A playlist URL that names a stream never shows a lower number, however long ago its last broadcast ended. It may end only
-// when its channel is deleted or restored, or between two broadcasts.
+// when its channel is deleted or restored, or between two broadcasts once the discontinuity numbers must start again.
 var (
 	ruleStreamBackwards = rule{P2, "numbers of a stream went backwards"}
 	ruleStreamEnded     = rule{P3, "stream ended without a cause"}
 )
+
+// discontinuityRestartCount is the number from which a cluster starts new streams, also for its other channels.
+const discontinuityRestartCount = 500_000
 
 // streamState describes the newest segment that the playlists of a stream have listed.
 type streamState struct {
@@ -39,12 +42,30 @@ func (c *checker) checkStreamOrder(e *exchange, playlist *m3u8.Playlist) {
 	e.channel.streams[e.stream] = streamState{newest.Sequence, newest.Discontinuity, playlist.IsEnded, e.endInstant()}
 }
 
-// isEndOfStream reports whether the answer to a playlist request says that its stream has ended.
-func (e *exchange) isEndOfStream() bool { return e.Status == http.StatusGone && e.stream != "" }
+// isEndOfListedStream reports whether the answer to a playlist request ends a stream that has had a playlist.
+func (e *exchange) isEndOfListedStream() bool {
+	_, isListed := e.channel.streams[e.stream]
+	return e.Status == http.StatusGone && isListed
+}
 
 func (c *checker) checkEndOfStream(e *exchange) {
-	seen := e.channel.streams[e.stream]
-	if e.isEndOfStream() && !seen.isEnded && !c.faults.isDeleted(e.channelName, period{seen.listInstant.time, e.EndTime}) {
-		c.reportExchange(ruleStreamEnded, e, "%q, although the stream was live at %v", e.Text, seen.listInstant.time)
+	if e.Status != http.StatusGone || e.stream == "" {
+		return
 	}
+	seen := e.channel.streams[e.stream]
+	isRenumbered := seen.isEnded && c.hasReachedDiscontinuityLimit()
+	if !isRenumbered && !c.faults.isDeleted(e.channelName, period{seen.listInstant.time, e.EndTime}) {
+		c.reportExchange(ruleStreamEnded, e, "%q, although the stream was listed at %v", e.Text, seen.listInstant.time)
+	}
+}
+
+func (c *checker) hasReachedDiscontinuityLimit() bool {
+	for _, channel := range c.channels {
+		for _, stream := range channel.streams {
+			if stream.discontinuity >= discontinuityRestartCount {
+				return true
+			}
+		}
+	}
+	return false
 }
