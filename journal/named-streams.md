@@ -33,7 +33,9 @@ etcd, a writer could add one discontinuity per segment up to its sequence limit,
 | Ask a restarted member for the numbers on its disk | An old copy of the disk would give a wrong bound. |
 | **Stay within 8 of a number that etcd or every member has** (chosen) | Any member that kept running bounds the lost timeline. No message and no write is added while all members keep up. |
 
-Without etcd the lease already needs every member. What is new is that a channel stops after 8 further discontinuities if it has no etcd and a member that answers but cannot sync.
+Without etcd the lease already needs every member. The first version counted a member's *synced* records, so a channel without etcd stopped after 8 further discontinuities if one member
+answered but could not sync. The previous release went on there. The bound needs only a running member's memory, so every append and probe now carries the writer's newest number,
+and acknowledgements and reports return it. `TestDiscontinuitiesNeedNeitherEtcdNorEveryDisk` stopped at 8 before that change.
 If every member has restarted, the bound is still 4,800, and the stream's name covers that case.
 
 ## Results
@@ -54,4 +56,7 @@ Not solved, and known only from reading the code: a player core that stays open 
 ## The checker
 
 All of its rules on numbers are unchanged, and still compare a channel's playlists across streams. A new one allows no fall under a named URL, even long after an end. A 410 is accepted only for a named
-stream, and only after its end, a deletion or a restore.
+stream, and only after a deletion, a restore, or an end once some channel's discontinuity number has reached 500,000.
+
+The first version of that exception was too wide. It accepted a 410 after any end, although a URL must follow its channel into the next broadcast. After one restore it also accepted
+410 forever for a stream that never had a playlist, as from a router that lists a wrong ID. Its test passed only through that second gap, because the fixture's URL had two question marks.

@@ -76,7 +76,7 @@ var logMutations = []struct {
 	{"send a record before etcd has its ladder", "partlog/follower.go",
 		" || w.channel.state.isProvenEmpty()", "", "no loss|one name|fresh barriers"},
 	{"pass the discontinuity reserve", "partlog/discontinuity.go",
-		"count > f.syncedDiscontinuityCount+discontinuityReserve", "f == nil", "increasing discontinuities"},
+		"count > f.knownDiscontinuityCount+discontinuityReserve", "f == nil", "increasing discontinuities"},
 	{"lose the events of a takeover", "partlog/transition.go",
 		"slices.Concat(s.unqueuedEvents, events)", "slices.Concat(events)", "events: "},
 	{"add an event twice", "partlog/transition.go",

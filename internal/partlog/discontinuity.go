@@ -8,7 +8,7 @@ const (
 	maxInheritedDiscontinuityCount = 500_000
 	// restoredSequenceDivisor derives a number from the media sequence after a restore, which grows with the age of the backup.
 	restoredSequenceDivisor = 1000
-	// discontinuityReserve is how far a record's number may exceed one that etcd or every member has. The report of any one
+	// discontinuityReserve is how far a record's number may exceed one that etcd or every member knows. The report of any one
 	// member therefore bounds the numbers of a lost timeline, and a writer needs no etcd to go on.
 	discontinuityReserve = 8
 )
@@ -49,18 +49,11 @@ func (w *Writer) canSendDiscontinuity(count uint64) bool {
 		return true
 	}
 	for _, f := range w.listProbedFollowers() {
-		if count > f.syncedDiscontinuityCount+discontinuityReserve {
+		if count > f.knownDiscontinuityCount+discontinuityReserve {
 			return false
 		}
 	}
 	return true
-}
-
-// recordSyncedDiscontinuity follows each rise of a follower's syncedCount.
-func (w *Writer) recordSyncedDiscontinuity(f *follower) {
-	if f.syncedCount > w.queueStart {
-		f.syncedDiscontinuityCount = w.queuedRecord(f.syncedCount - 1).DiscontinuityCount
-	}
 }
 
 // abandonGeneration is State.closeWithoutReports, with the DiscontinuityLimit that the surviving members prove.
@@ -70,10 +63,7 @@ func (t *takeover) abandonGeneration() (closed State, needsTimeline bool) {
 		if !needsTimeline || result == nil || result.status != StatusOK {
 			continue
 		}
-		count := closed.KnownDiscontinuityCount
-		if result.last != nil {
-			count = max(count, result.last.DiscontinuityCount)
-		}
+		count := max(closed.KnownDiscontinuityCount, result.discontinuityCount)
 		closed.DiscontinuityLimit = min(closed.findDiscontinuityLimit(), count+discontinuityReserve)
 	}
 	return closed, needsTimeline

@@ -20,8 +20,8 @@ type follower struct {
 	isRequired  bool
 	sentCount   uint64
 	syncedCount uint64
-	// syncedDiscontinuityCount is the discontinuity number of a record that the member has synced, or 0.
-	syncedDiscontinuityCount uint64
+	// knownDiscontinuityCount is the highest Message.DiscontinuityCount that the member has acknowledged.
+	knownDiscontinuityCount uint64
 	// confirmed is the latest probe that the member answered unsealed.
 	confirmed Probe
 	// firstReplicaID identifies a replica that answered before the member could have forgotten a seal, or is 0.
@@ -81,6 +81,9 @@ func (w *Writer) probeForLoss() {
 func (w *Writer) sendToFollower(f *follower, message *Message) {
 	message.Key, message.TargetBootID = w.key, f.BootID
 	message.FirstIndex, message.CommittedCount = w.firstIndex, w.committedCount
+	if w.lastAppended != nil {
+		message.DiscontinuityCount = w.lastAppended.DiscontinuityCount
+	}
 	if w.node.measureSilence(w.node.answeredPingAt) > suspicionTimeout && w.measureQuorumSilence() > suspicionTimeout {
 		message.Index = 1
 	}
@@ -99,9 +102,9 @@ func (w *Writer) handleAcknowledgement(message *Message) {
 		return
 	}
 	now, probe := w.node.readClock(), message.Probe
+	f.knownDiscontinuityCount = max(f.knownDiscontinuityCount, message.DiscontinuityCount)
 	if message.SyncedCount > f.syncedCount {
 		f.syncedCount, f.progressAt = message.SyncedCount, now
-		w.recordSyncedDiscontinuity(f)
 		w.node.congestion.recordProgress(f.Name, now)
 	}
 	if probe.Round > f.confirmed.Round {

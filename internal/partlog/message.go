@@ -156,6 +156,9 @@ type Message struct {
 	Probe          Probe
 	Headers        []*media.Header
 	Record         *media.Record
+	// DiscontinuityCount is that of the writer's newest record, in its requests to members. TypeAcknowledge and TypeReport
+	// have the highest that the member has received.
+	DiscontinuityCount uint64
 }
 
 // visitFields defines the encoding of everything but Type and the record's payload.
@@ -182,6 +185,7 @@ func (m *Message) visitFields(f *codec.Fields) {
 	codec.Text(f, 20, &m.WriterName)
 	f.Duration(21, &m.QueueDelay, time.Millisecond)
 	codec.Bounded(f, 22, &m.ViewerCount, math.MaxInt32)
+	codec.Uint(f, 23, &m.DiscontinuityCount)
 }
 
 func (p *Probe) visitFields(f *codec.Fields) {

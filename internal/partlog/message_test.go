@@ -20,7 +20,7 @@ func buildFullMessage() *Message {
 		Type: TypeAppend, Sender: Member{Name: "origin-1", BootID: 1}, Health: HealthDraining,
 		Key:    Key{Channel: "shop", Timeline: 2, Generation: 3},
 		Status: StatusFinal, Capacity: 5, TargetBootID: 6, FirstIndex: 7, Index: 8, ReceivedCount: 9, SyncedCount: 10,
-		CommittedCount: 11, Probe: Probe{Round: 12, SentAt: 13, SentCount: 14},
+		CommittedCount: 11, DiscontinuityCount: 15, Probe: Probe{Round: 12, SentAt: 13, SentCount: 14},
 		Headers: []*media.Header{&header}, Record: &media.Record{Header: header, Payload: payload},
 	}
 }

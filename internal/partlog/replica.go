@@ -17,6 +17,8 @@ type replica struct {
 	// committedCount is the writer's, as last heard.
 	committedCount uint64
 	lastSynced     *media.Header
+	// discontinuityCount is that of the writer's newest record, as last heard. It needs no working disk.
+	discontinuityCount uint64
 	// tail holds the records from committedCount on, which a takeover may have to copy after their file has expired.
 	tail []*media.Record
 	// writerWorkedAt is the arrival of the last probe of a writer that had a quorum.
@@ -32,6 +34,8 @@ type report struct {
 	committedCount uint64
 	// last is the header at syncedCount-1. It may be nil if the generation is empty.
 	last *media.Header
+	// discontinuityCount is the replica's.
+	discontinuityCount uint64
 }
 
 // joinGeneration returns the replica that a request addresses. If there can be none, it returns the reason.
@@ -62,7 +66,7 @@ func (c *channel) admitWriterRequest(request *Message) *replica {
 	if !c.state.IsClosing && request.Index == 0 { // A writer that stays in a closing generation, or receives nothing, cannot commit, although it runs.
 		c.writerSeenAt = c.node.readClock()
 	}
-	r.committedCount = max(r.committedCount, request.CommittedCount)
+	r.committedCount, r.discontinuityCount = max(r.committedCount, request.CommittedCount), max(r.discontinuityCount, request.DiscontinuityCount)
 	for ; len(r.tail) > 0 && r.tail[0].Index < r.committedCount; r.tail = slices.Delete(r.tail, 0, 1) {
 		c.playlistStart.recordCommit(&r.tail[0].Header, c.node.readClock())
 	}
@@ -98,7 +102,10 @@ func (c *channel) handleProbe(request *Message) {
 }
 
 func (r *replica) buildAcknowledgement(probe Probe) *Message {
-	message := &Message{Type: TypeAcknowledge, ReceivedCount: r.receivedCount, SyncedCount: r.syncedCount, Index: uint64(r.createdAt), Probe: probe}
+	message := &Message{
+		Type: TypeAcknowledge, ReceivedCount: r.receivedCount, SyncedCount: r.syncedCount, Index: uint64(r.createdAt), Probe: probe,
+		DiscontinuityCount: r.discontinuityCount,
+	}
 	if r.isFailed {
 		message.Status = StatusDiskFailed
 	}
@@ -113,6 +120,7 @@ func (c *channel) handleSeal(request *Message) {
 	}
 	response := &Message{
 		Type: TypeReport, Status: result.status, SyncedCount: result.syncedCount, CommittedCount: result.committedCount,
+		DiscontinuityCount: result.discontinuityCount,
 	}
 	if result.last != nil {
 		response.Headers = []*media.Header{result.last}
@@ -129,7 +137,7 @@ func (c *channel) sealReplica(r *replica) report {
 	if c.finalReport != nil && r.key.Generation == c.state.Generation {
 		return *c.finalReport
 	}
-	return report{status: StatusOK, syncedCount: r.syncedCount, committedCount: r.committedCount, last: r.lastSynced}
+	return report{status: StatusOK, syncedCount: r.syncedCount, committedCount: r.committedCount, last: r.lastSynced, discontinuityCount: r.discontinuityCount}
 }
 
 func (c *channel) handleFetchTail(request *Message) {

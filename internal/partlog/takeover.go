@@ -94,7 +94,7 @@ func (t *takeover) receive(message *Message) {
 }
 
 func decodeReport(message *Message) *report {
-	result := &report{status: message.Status, syncedCount: message.SyncedCount, committedCount: message.CommittedCount}
+	result := &report{status: message.Status, syncedCount: message.SyncedCount, committedCount: message.CommittedCount, discontinuityCount: message.DiscontinuityCount}
 	if len(message.Headers) > 0 {
 		result.last = message.Headers[0]
 	}

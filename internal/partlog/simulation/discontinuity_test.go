@@ -66,3 +66,28 @@ func TestDiscontinuitiesNeedNoEtcdAndOneSurvivorBoundsThem(t *testing.T) {
 		w.require(increase <= maxProvenIncrease, "the new timeline starts %d discontinuities later", increase)
 	})
 }
+
+func TestDiscontinuitiesNeedNeitherEtcdNorEveryDisk(t *testing.T) {
+	forEachSettledWorld(t, func(w *world, c *channel) {
+		const outage = 20 * time.Second
+		if len(c.state.Members) < 3 || c.state.IsClosing || c.state.RequiredStore != "" {
+			w.outcomes[skippedOutcome]++
+			return
+		}
+		c.hasDiscontinuities, c.skipsSequences = true, false
+		for index := range w.etcd.unreachableUntil {
+			w.etcd.unreachableUntil[index] = w.now + outage
+		}
+		members, firstCount, lost := c.listMembers(), c.newest.DiscontinuityCount, c.state.Timeline
+		members[2].fileSystem.IsSyncFailing = true
+		w.runUntil(w.now + outage - time.Second)
+		w.require(c.newest.DiscontinuityCount > firstCount+50, "the channel stopped after %d discontinuities", c.newest.DiscontinuityCount-firstCount)
+		// Only the member that has stored none of them can bound the next timeline.
+		members[2].fileSystem.IsSyncFailing = false
+		members[0].kill(false)
+		members[1].kill(false)
+		members[0].start()
+		members[1].start()
+		w.runUntilTrue(fencedRecoveryTimeout, "the new timeline", func() bool { return c.state.Timeline != lost })
+	})
+}
