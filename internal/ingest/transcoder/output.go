@@ -131,10 +131,10 @@ func (t *Transcoder) resolveFrame(received *result, now time.Time) []Output {
 	// A pipeline that keeps up with real time skips only a burst of the host.
 	t.load.dropped.addSample(received.Kind == resultOmitted || received.Kind == resultSkipped && t.load.lag > media.PartTarget)
 	if received.Kind != resultEncoded {
-		t.video.frames = slices.Delete(t.video.frames, position, position+1)
+		t.video.removeFrame(position)
 		return nil
 	}
-	t.video.frames = slices.Delete(t.video.frames, 0, position+1)
+	t.video.frames = t.video.frames[position+1:]
 	t.video.discardPicturesBefore(frame.picture.keyframeID)
 	t.load.lag, t.load.delay, t.load.outputTime = lag, max(now.Sub(frame.availableTime), 1), now
 

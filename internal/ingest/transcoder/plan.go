@@ -14,6 +14,8 @@ const (
 	// The limits of the replayable pictures cover a keyframe interval of 60 s, at 60 frames/s and 4 Mbit/s.
 	maxReplayPictureCount = 8192
 	maxReplaySize         = 32 << 20
+	// maxFrameCount bounds the frames that wait. It exceeds maxPauseStep.
+	maxFrameCount = 4096
 	// maxPauseStep bounds the frames that one pause adds, as in the backlog of a paused node.
 	maxPauseStep = 60 * media.Timescale
 	// maxGroupLead is how far a complete group is shown ahead of its decode times. The rest of it follows a pause.
@@ -151,7 +153,7 @@ func (p *videoPlan) planFrames(frames []pacer.Frame[*picture], now time.Time) {
 			p.availableTime = frame.Picture.arrivalTime
 		}
 		captionSize := min(len(p.captions), bitstream.MaxCaptionSize)
-		p.frames = append(p.frames, plannedFrame{
+		p.frames = append(p.frames[max(len(p.frames)-maxFrameCount+1, 0):], plannedFrame{
 			index: p.nextFrameIndex, picture: frame.Picture, startTime: frame.Time, duration: frame.Duration, followsLoss: frame.FollowsLoss,
 			captions: p.captions[:captionSize], captureTime: p.originDate.Add(media.TicksToDuration(frame.Time)), planTime: now, availableTime: p.availableTime,
 		})
@@ -186,6 +188,12 @@ func (p *videoPlan) discardPicturesBefore(id int64) {
 // findFrame returns the position in frames of the first one with at least the given index.
 func (p *videoPlan) findFrame(index int64) (position int, isExact bool) {
 	return slices.BinarySearchFunc(p.frames, index, func(frame plannedFrame, index int64) int { return int(frame.index - index) })
+}
+
+// removeFrame moves the frames before position, because a backlog is removed near its start.
+func (p *videoPlan) removeFrame(position int) {
+	copy(p.frames[1:], p.frames[:position])
+	p.frames = p.frames[1:]
 }
 
 // countStaleFrames returns the number of frames that have waited for over staleAge, and that a newer one can replace.

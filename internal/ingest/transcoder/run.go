@@ -54,7 +54,7 @@ func (t *Transcoder) sendCommands(now time.Time) {
 			t.sendFrame(frame, now)
 			position++
 		} else {
-			t.video.frames = slices.Delete(t.video.frames, position, position+1) // Its keyframe is gone.
+			t.video.removeFrame(position) // Its keyframe is gone.
 		}
 	}
 	if r.isClosed = r.needsNextJob || t.isInputClosed; r.isClosed {

@@ -362,3 +362,13 @@ func TestVideoOfABurstWaitsForItsAudioUnlessThatHasStalled(t *testing.T) {
 		})
 	}
 }
+
+func TestFramesOfAStreamFarAheadOfRealTimeAreBounded(t *testing.T) {
+	runStreamTest(t, func(t *testing.T, s *testStream) {
+		s.writePictures(1)
+		for index := range int64(100) {
+			s.write(media.Frame{DecodeTime: (index + 1) * 9 * media.Timescale, Data: []byte{1}})
+		}
+		require.LessOrEqual(t, len(s.Transcoder.video.frames), 4096)
+	})
+}
