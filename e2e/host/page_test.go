@@ -47,10 +47,11 @@ const lostEndScript = `{
 	};
 }`
 
-// unsupportedEndScript loses a session's request for an end, and refuses the others as a node of the previous release does.
-const unsupportedEndScript = `{
+// refusedEndScript refuses every request for an end, as a node does once the key is revoked.
+const refusedEndScript = `{
 	const fetchDirectly = fetch;
-	globalThis.fetch = async (url, options) => String(url).includes("end_broadcast") ? new Response("", {status: 405}) : fetchDirectly(url, options);
+	globalThis.fetch = async (url, options) =>
+		String(url).includes("end_broadcast") ? new Response("unauthorized: revoked", {status: 401}) : fetchDirectly(url, options);
 }`
 
 //ci:cores 4
@@ -201,8 +202,9 @@ func testHostEndsShowDuringFaults(t *testing.T, current *harness.RecordedChannel
 	current.WaitForPlaylist(t, "144p", "the end", func(body string) bool { return strings.Contains(body, "#EXT-X-ENDLIST") })
 	harness.WaitForText(t, page, "notice", "has ended")
 
-	endShowDuring(func() { require.NoError(t, page.Evaluate(t.Context(), unsupportedEndScript, nil)) })
-	harness.WaitForText(t, page, "notice", "end the show again")
+	endShowDuring(func() { require.NoError(t, page.Evaluate(t.Context(), refusedEndScript, nil)) })
+	harness.WaitForText(t, page, "notice", "key in this link is not valid")
+	waitForHostState(t, page, "refused")
 }
 
 //ci:extended another browser

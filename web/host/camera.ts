@@ -16,6 +16,13 @@ export function describeCameraError(error: Error): string {
   return errorTexts[error.name] ?? `The camera did not start: ${error.message}`;
 }
 
+/** Identifies a camera. A browser may give it another deviceId after a reload, but not another label. */
+export interface CameraSelection {
+  label: string;
+  deviceId?: string;
+  facingMode?: string;
+}
+
 /** The device's camera and microphone. */
 export class Camera {
   readonly stream = new MediaStream();
@@ -23,6 +30,17 @@ export class Camera {
   /** Those of the camera that was opened last. Only the host selects another, which may show what viewers must not see. */
   #settings: MediaTrackSettings = {};
   #isMuted = false;
+  #selection?: CameraSelection;
+
+  /** The first open prefers the camera of selection. */
+  constructor(selection?: CameraSelection) {
+    this.#selection = selection;
+  }
+
+  /** The camera that was opened last, or else the constructor's. */
+  get selection(): CameraSelection | undefined {
+    return this.#selection;
+  }
 
   get canFlip(): boolean {
     return this.#deviceIDs.some((deviceID) => deviceID !== this.#settings.deviceId);
@@ -49,7 +67,8 @@ export class Camera {
   /** Opens the tracks that are not running: both at first, and later any that the system has ended. */
   async open(): Promise<void> {
     const { deviceId } = this.#settings;
-    const video = { ...videoConstraints, ...deviceId ? { deviceId: { exact: deviceId } } : { facingMode: "user" } };
+    const preference = { deviceId: this.#selection?.deviceId, facingMode: this.#selection?.facingMode ?? "user" };
+    const video = { ...videoConstraints, ...deviceId ? { deviceId: { exact: deviceId } } : preference };
     if (this.stream.getTracks().length === 0) return this.#openTracks({ video, audio: audioConstraints });
     const isRunning = (kind: string) => this.stream.getTracks().some((track) => track.kind === kind && track.readyState === "live");
     // Neither device waits for the other.
@@ -86,7 +105,9 @@ export class Camera {
       for (const track of (await navigator.mediaDevices.getUserMedia(constraints)).getTracks()) {
         for (const previous of this.stream.getTracks()) if (previous.kind === track.kind) this.stream.removeTrack(previous);
         this.stream.addTrack(track);
-        if (track.kind === "video") this.#settings = track.getSettings();
+        if (track.kind !== "video") continue;
+        this.#settings = track.getSettings();
+        this.#selection = { label: track.label, deviceId: this.#settings.deviceId, facingMode: this.#settings.facingMode };
       }
       this.setMuted(this.#isMuted);
     } finally {

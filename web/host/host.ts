@@ -3,6 +3,7 @@
 import { formatCount, getElement, setText } from "../assets/dom.js";
 import { Publisher, type State, type Status } from "../publisher/index.js";
 import { Camera, describeCameraError } from "./camera.js";
+import { loadState, saveState } from "./saved-state.js";
 
 const stateLabels: Record<State, string> = {
   idle: "Preview", connecting: "Connecting", live: "Live", reconnecting: "Reconnecting", ending: "Ending", ended: "Ended", refused: "Not live",
@@ -18,12 +19,15 @@ const reopenIntervalMs = 1000;
 
 const preview = getElement("preview") as HTMLVideoElement;
 const dialog = getElement("end-dialog") as HTMLDialogElement;
-const camera = new Camera();
+const savedState = loadState();
+const camera = new Camera(savedState.camera);
 // The prefix is that of a proxy before the router.
 const [, pathPrefix = "", channel = ""] = /^((?:\/[^/]+)*?)\/host\/([^/]*)\/?$/.exec(location.pathname) ?? [];
 const streamKey = new URLSearchParams(location.hash.slice(1)).get("key") ?? location.hash.slice(1);
 let cameraNotice = "Waiting for the camera and the microphone…";
 let isCameraBusy = false;
+/** The broadcast from before a reload, until the page continues it. */
+let interruptedBroadcastID = savedState.broadcastID;
 
 function getButton(name: string): HTMLButtonElement {
   return getElement(`${name}-button`) as HTMLButtonElement;
@@ -42,16 +46,20 @@ function selectNotice({ state, errorReason, errorMessage }: Status): string {
   if (state === "refused") return refusalTexts[errorReason] ?? `The show was stopped: ${errorMessage}`;
   if (state === "ending") return "Ending the show. Keep this page open until that is confirmed.";
   if (state === "ended" && errorReason === "ended") return "Your show was ended, but not from this page. Viewers no longer see you.";
+  if (state === "ended" && errorReason === "timed_out") return "Your show ended while this page was away. Viewers no longer see you.";
+  if (state === "idle" && interruptedBroadcastID) return "Your show is waiting, but this is another camera. Go live to continue with it.";
   if (state === "ended") return "Your show has ended. Viewers no longer see you.";
   return state === "connecting" && errorMessage ? `Not live yet, and still trying (${errorMessage}).` : "";
 }
 
-function selectWarning({ state, isLate }: Status): string {
+function selectWarning({ state, isLate, isUnconfirmed, canDeliver }: Status): string {
   const hasCamera = !camera.isInterrupted("video");
   return [
     isActive(state) && !hasCamera && "Your camera has stopped, so viewers get no new picture.",
     isActive(state) && camera.isInterrupted("audio") && "Your microphone has stopped, so viewers get no sound.",
-    hasCamera && state === "reconnecting" && "No connection. Viewers cannot see you, so hold your next deal.",
+    isUnconfirmed && "The service does not confirm your show. Viewers may not see you, so hold your next deal.",
+    canDeliver === false && "The service cannot deliver your show. Viewers cannot see you, so hold your next deal.",
+    hasCamera && state === "reconnecting" && !isUnconfirmed && "No connection. Viewers cannot see you, so hold your next deal.",
     hasCamera && isLate && "Your connection is slow, and viewers see you late. Move to a better signal before the next deal.",
     isActive(state) && camera.isMuted && "Viewers cannot hear you.",
   ].filter(Boolean).join("\n");
@@ -59,7 +67,8 @@ function selectWarning({ state, isLate }: Status): string {
 
 function renderPage(publisher: Publisher): void {
   const status = publisher.getStatus();
-  setText("state", stateLabels[status.state]);
+  saveState({ ...interruptedBroadcastID ? savedState : { camera: camera.selection, broadcastID: status.broadcastID }, isMuted: camera.isMuted });
+  setText("state", status.isUnconfirmed ? "Unconfirmed" : stateLabels[status.state]);
   getElement("state").dataset.state = status.state;
   showText("viewers", status.viewerCount === undefined ? "" : formatCount(status.viewerCount, "viewer"));
   showText("warning", selectWarning(status));
@@ -73,6 +82,12 @@ function renderPage(publisher: Publisher): void {
   getButton("flip").disabled = !camera.canFlip || isCameraBusy;
 }
 
+function goLive(publisher: Publisher): void {
+  const broadcastID = interruptedBroadcastID;
+  interruptedBroadcastID = undefined;
+  publisher.start(camera.stream, { broadcastID });
+}
+
 /** Runs one operation of the camera at a time, and passes its tracks on. */
 async function updateCamera(publisher: Publisher, operation: "open" | "flip"): Promise<void> {
   if (isCameraBusy) return;
@@ -81,6 +96,8 @@ async function updateCamera(publisher: Publisher, operation: "open" | "flip"): P
     await camera[operation]();
     [cameraNotice, preview.srcObject] = ["", camera.stream];
     preview.classList.toggle("mirrored", camera.facesHost);
+    // Another camera may show what viewers must not see.
+    if (interruptedBroadcastID && camera.selection?.label === savedState.camera?.label) goLive(publisher);
   } catch (error) {
     cameraNotice = describeCameraError(error as Error);
   }
@@ -97,7 +114,8 @@ function acquireDevices(publisher: Publisher): void {
 }
 
 function startPage(publisher: Publisher): void {
-  getButton("live").onclick = () => (isActive(publisher.state) ? dialog.showModal() : publisher.start(camera.stream));
+  camera.setMuted(Boolean(savedState.isMuted));
+  getButton("live").onclick = () => (isActive(publisher.state) ? dialog.showModal() : goLive(publisher));
   getButton("end").onclick = () => publisher.stop();
   getButton("mute").onclick = () => camera.setMuted(!camera.isMuted);
   getButton("flip").onclick = () => updateCamera(publisher, "flip");

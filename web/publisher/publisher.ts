@@ -11,10 +11,12 @@ export interface PublisherOptions {
 interface Directory {
   whip_urls: string[];
   viewer_count?: number;
+  can_deliver?: boolean;
 }
 
 const checkIntervalMs = 50;
 const reportIntervalMs = 1000;
+const maxDirectoryAgeMs = 10_000;
 /** An attempt's timeout doubles with each round of all nodes, so that a slow link connects too. */
 const attemptTimeoutMs = { first: 2500, max: 10_000 };
 /** An offer shares the uplink with the session on a draining node, so it waits this long after a full node's refusal. */
@@ -37,13 +39,17 @@ export class Publisher extends EventTarget {
   #directoryURL: string;
   #streamKey: string;
   #directory: Directory = { whip_urls: [] };
+  #directoryTime = -Infinity;
   #stream = new MediaStream();
   #state: State = "idle";
   #error?: Error;
+  #isUnconfirmed = false;
   /** The last time at which the state was confirmed as live. */
   #liveTime = -Infinity;
   /** Keeps an automatic reconnection from reopening a show that has been ended meanwhile, and from joining the next one. */
   #continuation: Continuation = {};
+  /** The broadcast that start has named has committed nothing since. The host may have left, so no new one may replace it. */
+  #isResuming = false;
   #pendingEnd?: Promise<void>;
   /** The outcome of the newest end, until that is known. */
   #unconfirmedEnd?: Promise<Error | undefined>;
@@ -67,20 +73,21 @@ export class Publisher extends EventTarget {
 
   /**
    * Publishes the stream's first video track and its first audio track, if it has one, until stop is called. It connects
-   * only after a pending stop has finished.
+   * only after a pending stop has finished. With `broadcastID`, it continues that broadcast or none.
    */
-  start(stream: MediaStream): void {
+  start(stream: MediaStream, { broadcastID }: { broadcastID?: string } = {}): void {
     if (stream.getVideoTracks().length === 0) throw new TypeError("stream has no video track");
     this.#releaseSession()?.close();
     this.#stream = new MediaStream([...stream.getVideoTracks().slice(0, 1), ...stream.getAudioTracks().slice(0, 1)]);
     const { signal } = this.#lifetime = new AbortController();
-    this.#continuation = {};
+    [this.#continuation, this.#isResuming] = [broadcastID ? { broadcast_id: broadcastID } : {}, Boolean(broadcastID)];
+    if (broadcastID) this.#liveTime = performance.now(); // The session of a previous page may still hold the channel.
     this.#setState("connecting");
     void this.#pollReports(signal);
     this.#maintainSession(signal).catch((error: Error) => {
       if (signal.aborted) return;
       this.#releaseSession()?.close();
-      this.#setState(error instanceof Refusal && error.reason === "ended" ? "ended" : "refused", error);
+      this.#setState(error instanceof Refusal && ["ended", "timed_out"].includes(error.reason) ? "ended" : "refused", error);
     });
   }
 
@@ -96,7 +103,7 @@ export class Publisher extends EventTarget {
    * publishing keeps its state.
    */
   async stop({ keepsBroadcast = false } = {}): Promise<void> {
-    if (!["connecting", "live", "reconnecting"].includes(this.#state)) return this.#pendingEnd;
+    if (!this.#isPublishing()) return this.#pendingEnd;
     const session = this.#releaseSession();
     if (keepsBroadcast && !this.#unconfirmedEnd) {
       session?.close();
@@ -115,14 +122,22 @@ export class Publisher extends EventTarget {
   getStatus(): Status {
     const session = this.#state === "live" ? this.#session : undefined;
     const delaySeconds = session?.report?.delay_seconds;
+    const directory = session && performance.now() - this.#directoryTime < maxDirectoryAgeMs ? this.#directory : undefined;
     return {
       state: this.#state,
+      isUnconfirmed: this.#state === "reconnecting" && this.#isUnconfirmed,
+      broadcastID: this.#isPublishing() ? this.#continuation.broadcast_id : undefined,
       delaySeconds,
       isLate: session?.isReportOverdue || (delaySeconds ?? 0) > maxDelaySeconds,
-      viewerCount: session && this.#directory.viewer_count,
+      viewerCount: directory?.viewer_count,
+      canDeliver: directory?.can_deliver,
       errorReason: this.#error instanceof Refusal ? this.#error.reason : this.#error ? "unavailable" : "",
       errorMessage: this.#error?.message ?? "",
     };
+  }
+
+  #isPublishing(): boolean {
+    return ["connecting", "live", "reconnecting"].includes(this.#state);
   }
 
   #setState(state: State, error?: Error): void {
@@ -144,15 +159,13 @@ export class Publisher extends EventTarget {
     const [startTime, continuation, previousEnd] = [performance.now(), this.#continuation, this.#pendingEnd];
     if (await session?.endBroadcast().then(() => true, () => false)) return;
     await previousEnd;
-    for (let failureCount = 0, unsupportedCount = 0; ; failureCount++) {
+    for (let failureCount = 0; ; failureCount++) {
       try {
         if (this.#directory.whip_urls.length === 0) await this.#updateDirectory();
         const response = await fetch(addParameters(this.#selectEndpoint(failureCount, session), { ...continuation, end_broadcast: "true" }), {
           method: "DELETE", headers: { Authorization: `Bearer ${this.#streamKey}` }, keepalive: true, signal: AbortSignal.timeout(endTimeoutMs.attempt),
         });
         if (response.ok) return;
-        // In an upgrade, routers serve this page before any ingest node accepts the request.
-        if (response.status === 405 && ++unsupportedCount >= this.#directory.whip_urls.length) return new Error("the ingest nodes end a broadcast only through its session");
         throw new Refusal(await response.text());
       } catch (error) {
         if (error instanceof Refusal && this.#isFinal(error) || performance.now() - startTime > endTimeoutMs.total) return error as Error;
@@ -164,6 +177,7 @@ export class Publisher extends EventTarget {
 
   /** The encoder that makes the channel busy may be this publisher's own lost session. */
   #isFinal(refusal: Refusal): boolean {
+    if (refusal.reason === "timed_out") return this.#isResuming;
     return refusal.isFinal && !(refusal.reason === "busy" && performance.now() - this.#liveTime < handoverTimeoutMs);
   }
 
@@ -197,12 +211,13 @@ export class Publisher extends EventTarget {
     if (refusal && this.#isFinal(refusal)) throw refusal;
     this.#error ??= refusal;
     if (refusal?.reason === "timed_out") this.#continuation = {};
-    const hasCommitted = session?.report?.live || session?.report?.broadcast_id;
-    if (hasCommitted) this.#continuation = { continue_broadcast: "true", broadcast_id: session.report?.broadcast_id ?? "" };
-    if (isConnected && session?.report?.live) {
+    const broadcastID = session?.report?.broadcast_id;
+    if (broadcastID) [this.#continuation, this.#isResuming] = [{ broadcast_id: broadcastID }, false];
+    this.#isUnconfirmed = Boolean(isConnected && !session?.isReportCurrent);
+    if (isConnected && session?.report?.live && session.isReportCurrent) {
       this.#liveTime = performance.now();
       this.#setState("live");
-    } else if (this.#state === "live" && (!isConnected || hasCommitted || performance.now() - this.#liveTime > firstCommitTimeoutMs)) {
+    } else if (this.#state === "live" && (!isConnected || broadcastID || performance.now() - this.#liveTime > firstCommitTimeoutMs)) {
       this.#setState("reconnecting", refusal);
       void session?.updateReport(); // The packet with which the node closed the session may have been lost.
     }
@@ -254,7 +269,7 @@ export class Publisher extends EventTarget {
     const url = `${this.#directoryURL}?audience_token=${this.#session?.report?.audience_token ?? ""}`;
     const response = await fetch(url, { cache: "no-store", signal: AbortSignal.timeout(attemptTimeoutMs.max) });
     if (!response.ok) throw new Refusal(await response.text());
-    this.#directory = await response.json();
+    [this.#directory, this.#directoryTime] = [await response.json(), performance.now()];
   }
 
   /** Keeps the directory current too, so that a reconnection does not wait for it. */

@@ -17,9 +17,11 @@ export interface SessionReport {
 /** The node sends feedback every 40 ms, whether or not it receives anything. */
 const silenceTimeoutMs = 400;
 const reportTimeoutMs = 2000;
+/** It outlasts one request that times out. */
+const maxReportAgeMs = 5000;
 
-/** The query parameters that bind a request to a broadcast. An ingest node of an earlier release reports no ID. */
-export type Continuation = { continue_broadcast?: "true"; broadcast_id?: string };
+/** The query parameters that bind a request to a broadcast. */
+export type Continuation = { broadcast_id?: string };
 
 export function addParameters(endpointURL: string, parameters: Record<string, string>): URL {
   const url = new URL(endpointURL);
@@ -33,6 +35,8 @@ export class Session {
   /** The newest report. isReportOverdue means that a later request for one has timed out. */
   report?: SessionReport;
   isReportOverdue = false;
+  /** When the newest report was requested. */
+  reportTime = -Infinity;
   #connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
   #authorization: { Authorization: string };
   #video?: VideoSender;
@@ -73,6 +77,10 @@ export class Session {
     await sender?.replaceTrack(track);
   }
 
+  get isReportCurrent(): boolean {
+    return performance.now() - this.reportTime < maxReportAgeMs;
+  }
+
   /** The node has ended the session on purpose, and its report has the reason. */
   get isClosedByNode(): boolean {
     return this.#connection.getSenders()[0]?.transport?.state === "closed";
@@ -97,9 +105,10 @@ export class Session {
 
   /** Never rejects. The session's URL is its secret, which saves the uplink a CORS preflight. */
   async updateReport(): Promise<void> {
+    const requestTime = performance.now();
     try {
       const response = await fetch(`${this.#resourceURL}/report`, { cache: "no-store", signal: AbortSignal.timeout(reportTimeoutMs) });
-      [this.report, this.isReportOverdue] = [await response.json(), false];
+      [this.report, this.reportTime, this.isReportOverdue] = [await response.json(), requestTime, false];
     } catch (error) {
       this.isReportOverdue = (error as Error).name === "TimeoutError";
     }

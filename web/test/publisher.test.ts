@@ -3,7 +3,7 @@ import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 
 import { Publisher } from "../publisher/publisher.js";
-import { type Continuation, Session } from "../publisher/session.js";
+import { type Continuation, Session, type SessionReport } from "../publisher/session.js";
 
 class FakeStream {
   getVideoTracks = () => [{}];
@@ -19,19 +19,26 @@ Object.assign(globalThis, { location: { href: "https://router/" }, MediaStream: 
 
 /** Returns a live publisher whose requests for an end wait in pendingEnds. */
 async function startPublisher(context: TestContext) {
-  const cluster = { offers: [] as Continuation[], pendingEnds: [] as { url: string; respond(response: Response): void }[] };
+  const cluster = {
+    offers: [] as Continuation[], pendingEnds: [] as { url: string; respond(response: Response): void }[],
+    report: {} as Partial<SessionReport>, canReport: true, hasRouter: true,
+  };
   let timeMs = 0;
   context.mock.timers.enable({ apis: ["setTimeout"] });
   context.mock.method(performance, "now", () => timeMs);
   context.mock.method(Session.prototype, "negotiate", async function (this: Session, _: MediaStream, continuation: Continuation) {
     cluster.offers.push(continuation);
-    this.report = { live: true, broadcast_id: `broadcast${cluster.offers.length}`, delay_seconds: 0, draining: false, audience_token: "" };
+    this.report = { live: true, broadcast_id: `broadcast${cluster.offers.length}`, delay_seconds: 0, draining: false, audience_token: "", ...cluster.report };
+    this.reportTime = timeMs;
   });
   context.mock.method(Session.prototype, "checkConnection", async function (this: Session) { return this.report !== undefined; });
-  context.mock.method(Session.prototype, "updateReport", async () => {});
-  context.mock.method(globalThis, "fetch", async (url: URL, { method }: RequestInit) => method === "DELETE"
-    ? new Promise((respond) => cluster.pendingEnds.push({ url: String(url), respond }))
-    : { ok: true, json: async () => ({ whip_urls: ["https://ingest/whip"] }) });
+  context.mock.method(globalThis, "fetch", async (url: URL, { method }: RequestInit) => {
+    if (method === "DELETE") return new Promise((respond) => cluster.pendingEnds.push({ url: String(url), respond }));
+    const isReport = String(url).endsWith("/report");
+    if (isReport ? !cluster.canReport : !cluster.hasRouter) throw new TypeError("Failed to fetch");
+    const report = { live: true, broadcast_id: `broadcast${cluster.offers.length}`, ...cluster.report };
+    return { ok: true, json: async () => (isReport ? report : { whip_urls: ["https://ingest/whip"], viewer_count: 7, can_deliver: true }) };
+  });
   const advanceTime = async (durationMs: number) => {
     for (const endTimeMs = timeMs + durationMs; timeMs < endTimeMs; timeMs += 50) {
       context.mock.timers.tick(50);
@@ -84,4 +91,30 @@ test("a stop that keeps the broadcast reports no end while an earlier one is unc
   assert.equal(publisher.state, "ending");
   await answerEnd(true);
   assert.deepEqual([publisher.state, cluster.offers.length, cluster.pendingEnds.length], ["ended", 1, 0]);
+});
+
+test("a publisher is live only while its reports arrive, and keeps its session without them", async (context) => {
+  const { publisher, cluster, advanceTime } = await startPublisher(context);
+  cluster.canReport = false;
+  await advanceTime(5500);
+  assert.deepEqual([publisher.state, publisher.getStatus().isUnconfirmed], ["reconnecting", true]);
+  cluster.canReport = true;
+  await advanceTime(1500);
+  assert.deepEqual([publisher.state, publisher.getStatus().isUnconfirmed, cluster.offers.length], ["live", false, 1]);
+});
+
+test("the audience is unknown while no router answers", async (context) => {
+  const { publisher, cluster, advanceTime } = await startPublisher(context);
+  assert.deepEqual([publisher.getStatus().viewerCount, publisher.getStatus().canDeliver], [7, true]);
+  cluster.hasRouter = false;
+  await advanceTime(10_000);
+  assert.deepEqual([publisher.state, publisher.getStatus().viewerCount, publisher.getStatus().canDeliver], ["live", undefined, undefined]);
+});
+
+test("a start that names a broadcast opens no other one after its idle timeout", async (context) => {
+  const { publisher, cluster, advanceTime } = await startPublisher(context);
+  cluster.report = { live: false, broadcast_id: undefined, refusal: "timed_out: the broadcast has ended" };
+  publisher.start(new MediaStream(), { broadcastID: publisher.getStatus().broadcastID });
+  await advanceTime(5000);
+  assert.deepEqual([publisher.state, cluster.offers], ["ended", [{}, { broadcast_id: "broadcast1" }]]);
 });
