@@ -1,0 +1,51 @@
+# The pages show confirmed state
+
+## Problem
+
+Independent tests found pages that showed their last knowledge as the present, or a default as a fact.
+
+| Case | Cause | Now |
+|---|---|---|
+| The host page showed LIVE for as long as its report requests failed | The last report never expired | A report counts for 5 s from its request, which outlasts one timeout. The page then shows "Unconfirmed". |
+| No warning with every edge down | The page knew only of commits | The router's directory has `can_deliver`. It and the viewer count expire after 10 s without a router. |
+| A reload forgot the show and the mute | No state was kept | The history entry holds the broadcast's ID, the camera and the mute. |
+| A slow first visit said that the player could not be loaded | That text came before the script, which removed it | The text follows a classic script, which has hidden it before it is parsed. |
+| A live channel was offline below a path prefix | The page's URLs started at the root | Both pages take the prefix from their own path. |
+| The fifth deal was invisible at 375x553 | The next column showed only from six deals on | Any two deals leave room for it, and five fit. |
+| The Away notice covered a price at 844x340 | It had a fixed position | It is in the column that holds the deals. |
+| Two fingers changed the channel | One finger's end was compared with the other's start | A second pointer cancels the swipe. |
+
+## Decisions
+
+**"Unconfirmed" is a flag of the state `reconnecting`, and no new state.** An embedder's code for the existing states stays right. The page
+does not say "No connection", because the media may well arrive. For the same reason it keeps its session.
+
+**A reload goes live by itself, and nothing else does.** A seller who pulls the page down by mistake should not have to notice that. But a
+page that turns a camera on by itself is a risk, so it continues only the same broadcast, only after a reload, and only with the same camera.
+The idle timeout, after which a running page opens a new broadcast, is final here. The camera is compared by its label, since a
+browser may change its `deviceId`. The first version saved the newly opened camera at once, so a second reload went live with it; the
+end-to-end test found that. `sessionStorage` was not used, because it throws where cookies are blocked, and would apply to another key's link.
+
+**A delayed CSS animation for the load error** would have been a guess about the link's speed, and `<noscript>` misses a browser that
+cannot parse the script.
+
+**`MediaSource.duration` is set to infinity.** Safari is reported to pause at an underrun otherwise. No Apple device was available, so the test
+shows only that it is set before the first append.
+
+## Open: a silent change of address
+
+After two such changes within 20 s, the sockets to both edges are dead, and Chromium reuses them until its HTTP/2 ping times out
+([HANG-17](bugs/hang-17-player-stays-in-backoff.md) has the same cause). These are the ways to another socket that were tried in Chromium:
+
+| Request | Sockets to the edge afterwards |
+|---|--:|
+| The page's `fetch` | 1 |
+| That of a `credentialless` iframe's initial document | 1 |
+| That of a `credentialless` iframe with `srcdoc` | 2 |
+| That of a second such iframe | 2 |
+| `credentials: "include"`, which needs the edge to echo each origin | 3 |
+
+Each adds one socket per edge, so a further change freezes the page again. The iframe is specific to Chromium, and enters an embedder's document.
+Neither was built. Only a transport whose connections the page owns, such as a WebSocket, removes the cause.
+
+**Tests.** `TestHostPageGuessesNoState` in `e2e/host`, `TestWatchPageOnAPhone` in `e2e/watch`, and `web/test/publisher.test.ts`.
