@@ -52,7 +52,8 @@ func (t *Transcoder) handleResult(received *result) {
 	if received.Kind == resultThumbnail {
 		t.config.OnThumbnail(slices.Concat(received.payloads...))
 		return
-	} else if received.Kind == resultEncoded {
+	}
+	if received.Kind == resultEncoded {
 		t.waitForAudio(received.Index)
 	}
 	t.outputMutex.Lock()
