@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
+	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/cluster/metadata/witness"
 	"vaselka/internal/cluster/pki"
@@ -52,11 +53,16 @@ func newCopyFixture(t *testing.T) *copyFixture {
 	defer source.Close()
 	_, err = source.Server.Put(t.Context(), &etcdserverpb.PutRequest{Key: []byte("later")})
 	require.NoError(t, err)
-	source.Server.ForceSnapshot() // The copy then starts in the middle of the log.
-	for range 3 {
-		_, err = source.Server.Put(t.Context(), &etcdserverpb.PutRequest{Key: []byte("other")})
-		require.NoError(t, err)
+	// After this many entries etcd takes a snapshot, so the copy starts in the middle of the log.
+	var writes errgroup.Group
+	writes.SetLimit(500)
+	for range source.Server.Cfg.SnapshotCount + 1000 {
+		writes.Go(func() error {
+			_, err := source.Server.Put(t.Context(), &etcdserverpb.PutRequest{Key: []byte("other")})
+			return err
+		})
 	}
+	require.NoError(t, writes.Wait())
 	var content bytes.Buffer
 	require.NoError(t, dataDirectory(sourceConfig.DataDirectory).writeCopy(&content, source.Server.Backend()))
 	f.content = content.Bytes()
