@@ -21,7 +21,8 @@ such a WAL would wait for a quorum that needs it.
 The first version read the vote from the current data. An independent test paused a learner, which applied its own removal when it resumed, and then
 exited at every start. A member now remembers whether it has had a vote (`TestRunningLearnerNoticesItsRemoval`). A removed voter's error now always names the remedy.
 
-**Still open.** After a restart of all, a member can lose its first proposal, which etcd repeats after 6 s. It did not show in 25 further restarts. By reading,
+**Closed by the [witnesses](../etcd-witnesses.md),** which removed the filter, and let a member catch up under its own ID (`TestRestartedMembersLoseNoProposal`,
+`TestTwoSnapshotsUnderALeaderCatchUp`). A joining member now starts from a copy, so it always knows its peers. The two cases were these. After a restart of all, a member can lose its first proposal, which etcd repeats after 6 s. It did not show in 25 further restarts. By reading,
 etcd's filter drops a peer's streams but not its HTTP messages, so a member can learn of a leader to which it may not yet send.
 Two members that start from snapshots under a running leader both mark their data as outdated, and then need a quorum to be replaced (2 of 2 runs of an independent
 test). That is the loss of two members' data: under their old IDs they could vote twice.

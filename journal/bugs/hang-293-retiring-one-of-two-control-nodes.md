@@ -7,7 +7,15 @@ failed with "etcd is unavailable".
 
 **Cause.** `node remove` accepts only a stopped node. Removing a member needs a quorum, which one of two members is not.
 
-**Not fixed, and not attempted.** The member would have to be removed while it runs, which the command refuses so that a wrong name
-cannot take a working member's vote. The guide now states the precondition.
+**Fix.** If the named node is the only other voter and its Raft port does not answer, `node remove` restarts the local member with etcd's `ForceNewCluster`.
+With two members, each committed entry is in both logs, so nothing is lost. That option discards the entries beyond the local commit index, which only the
+other member may have known, so the whole log is committed first.
 
-**Test.** `TestKnownIssueOneOfTwoControlNodesCannotBeRetired`.
+| Rejected | Why |
+|---|---|
+| Removing the member while it runs | A wrong name would take a working member's vote, and it does not help once the node has failed. |
+| Leaving etcd in each drain of one of two | Two drains at once could remove both, and every restart would become a join. |
+
+**Cost.** The survivor's clients reconnect. It must have run since the other stopped: after a restart it waits for a quorum, and serves no admin API.
+
+**Test.** `TestOneOfTwoControlNodesIsRetired`.

@@ -1,6 +1,6 @@
 # HANG-60: no limit on cues with an external etcd 3.6 and a user for each role
 
-Found by an independent test of the operator's tools.
+Found by an independent test of the operator's tools. **An external etcd is [no longer supported](../etcd-witnesses.md), which closes it.**
 
 ## How it showed
 

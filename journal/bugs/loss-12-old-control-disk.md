@@ -1,6 +1,6 @@
 # LOSS-12: a control node that starts from an old copy of its disk votes and answers
 
-Found by the project's own journal, and reproduced by an independent test.
+Found by the project's own journal, and reproduced by an independent test. **[Witnesses](../etcd-witnesses.md) have closed it, and have replaced everything below.**
 
 ## How it showed
 
