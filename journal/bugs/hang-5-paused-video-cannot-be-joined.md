@@ -30,3 +30,5 @@ So a fix would make all viewers lose or repeat video for the sake of those who j
 **Cost.** A pause costs viewers one keyframe a second, where it cost almost nothing.
 
 **Tests.** `TestPauseRepeatsTheHostsLastPictureAsAKeyframe` in `e2e/transcoder`.
+
+**Later.** [The classifier](../classifier.md) replaced these mechanisms, and ended the cases that were open.

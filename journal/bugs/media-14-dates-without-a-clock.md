@@ -26,3 +26,5 @@ declared delay, so the first part would have been shifted on a wrong bound.
 
 **Tests.** `TestDatesSurviveAnyMovesBetweenNodesWithWrongClocks` (300 seeds) and `TestDatesDoNotRepeatIfTheWriterAndTheIngestNodeChangeTogether` in
 `internal/origin/packager`. `TestKnownIssueSlowTimestampsGiveOldDates` is expected to fail.
+
+**Later.** Late pictures are no longer dated too recent. [The classifier's entry](../classifier.md#what-stays-indistinguishable) lists what no node can tell apart.

@@ -1,4 +1,4 @@
-# MEDIA-180: Rungs have gaps after a pause (partly open)
+# MEDIA-180: Rungs have gaps after a pause
 
 **Found by** the seeded comparison for [MEDIA-72](media-72-late-b-frames-are-reordered.md).
 
@@ -37,3 +37,5 @@ It also found one new case of gaps, where a single rung paused for 0.37 s.
 **Cost.** If a rung does not resume, the others wait up to 300 ms longer for it. Without audio, that wait gave 8 of the runs a gap on all rungs instead of one, at 15 frames/s or fewer.
 
 **Tests.** `TestEveryRungResumesAfterAPause` and `TestPauseOfALadderLeavesNoRungWithGaps` in `internal/ingest/muxer`.
+
+**Later.** [The classifier](../classifier.md) replaced these mechanisms, and ended the cases that were open.

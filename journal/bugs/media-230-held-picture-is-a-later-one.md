@@ -1,4 +1,4 @@
-# MEDIA-230: A held picture is a later one (partly open)
+# MEDIA-230: A held picture is a later one
 
 **Found by** an independent test of clients.
 
@@ -21,3 +21,5 @@ after a longer pause (`TestKnownIssueHeldPictureIsTheNextKeyframe`). So can the 
 **Cost.** Holding a B-frame costs its size ten times a second, instead of about 20 bytes.
 
 **Test.** `TestHeldPicturesKeepTheOrderOfBFrames` in `e2e` decodes the output. The muxer's own tests count a frame that starts with a PPS as held, and no longer as the host's.
+
+**Later.** [The classifier](../classifier.md) replaced these mechanisms, and ended the cases that were open.

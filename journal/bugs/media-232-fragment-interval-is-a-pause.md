@@ -26,3 +26,5 @@ lag by a constant. Sharing the muxer's order counts with the transcoder is untri
 **Cost.** Two of those uploads lose 1 picture instead of 9 and 8. The first one loses 20 instead of 13, because its remaining marked loss lasts longer. After an upload's last fragment before a silent pause, its last pictures are output later by that fragment's duration.
 
 **Test.** `TestIntervalBetweenFragmentsIsNoSilence` in `internal/ingest/transcoder`.
+
+**Later.** [The classifier](../classifier.md) replaced these mechanisms, and ended the cases that were open.

@@ -11,3 +11,5 @@
 **Cost.** A forward step of the clock is now taken for a pause if a queue grows by half of it at that very frame. A queue that shrinks by over half of a pause still hides it.
 
 **Test.** `TestPauseOfTimestampsWhileAQueueShrinksIsNoQueue` in `internal/media`.
+
+**Later.** Both ambiguous cases now declare their dates as estimates until the queue has drained (`TestDatesAreEstimatesWhileAPauseAndAStepOfTheClockLookAlike`).

@@ -29,3 +29,7 @@ An independent test of the fix found two regressions:
   by the wall clock, and so stays behind. The fix was kept, because without it the audio of that case stays 1.9 s out of sync.
 
 **Open:** that condition misses a pause if the video's timestamps stand still, or have another origin than the audio's. Audio then stays 1.5 s out of sync, as before the fix. This case has no test.
+
+**Fix of the open cases.** The classifier outputs pauses on the backlog's own times, so their length no longer matters. A pause is now found by the tracks' durations, which need no
+common origin. If the timestamps stood still before the last keyframe, the evidence is discarded with the backlog, so the growth of the audio's lead is added to the video's timestamps.
+The property test now draws both, and found four more causes: audio that was aligned with a picture that had waited, a lead that was learned from late video, audio that was counted per read, and a backlog that counted as an MP4 fragment.

@@ -15,3 +15,6 @@ triggers MEDIA-282. In an independent test of that fix, Chromium's own client re
 **Untried.** Ending the segments of transcoded streams at the first picture from 1 s, in both ffmpeg and the packager. The packager would have to know which streams those are.
 
 **Test.** `TestKnownIssueSegmentOfOneFrameHasNoKeyframe`.
+
+**Fix for video that passes through.** The packager predicts a segment's end only if it is exact to 2 ms, and not for eight segments after a miss. Otherwise it waits for the next frame, and for a keyframe up to 0.49 s beyond
+the target duration. That delays one part of an irregular stream's segment by a frame (`TestSegmentsStartWithKeyframesAtAnyFrameRate`).

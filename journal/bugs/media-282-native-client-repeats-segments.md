@@ -18,3 +18,6 @@ It was not kept, for these reasons, which follow from the code:
 Holding a reload until the next segment would exceed the deadline of 600 ms. Listing each segment as at least 1 s would contradict its parts.
 
 **Test.** `TestKnownIssueNativeClientRepeatsSegmentsOfUnderASecond`.
+
+**Fix for video that passes through.** A segment of at least 0.95 s is listed as 1 s. Its last part takes the padding, and its last frame becomes a part of its own if that would exceed 200 ms, so segments and parts agree.
+Padding each part to 200 ms failed at 31.25 frames/s, and changed the parts of 24 frames/s. Shorter segments, as at a scene cut, can still be loaded twice.

@@ -1,4 +1,4 @@
-# MEDIA-283: A move of the host page repeats one or two pictures (open)
+# MEDIA-283: A move of the host page repeats one or two pictures
 
 **Found by** an independent test of the clients.
 
@@ -11,3 +11,5 @@ newest part, but gives each frame the capture time of its batch's newest one. A 
 That is worse than two repeated pictures. A fix has to request another keyframe from the host, or cut the old session's end before it is committed.
 
 **Test.** `TestKnownIssueOverlappingEncodersRepeatPictures`.
+
+**Fix.** The page starts the new session's video only after it has closed the old one, so no picture is sent twice. With that, the writer can compare each frame's own capture time without losing a second.

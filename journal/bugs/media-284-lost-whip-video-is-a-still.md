@@ -1,4 +1,4 @@
-# MEDIA-284: Lost WHIP video is held as a still while audio arrives (open)
+# MEDIA-284: Lost WHIP video is held as a still while audio arrives
 
 **Found by** an independent test of the clients.
 
@@ -11,3 +11,6 @@ It was not kept: the count does not say what was lost. By the same rule, one los
 until the picture moves. A fix must also request a keyframe, and cope with a sender that has no picture to send.
 
 **Test.** `TestKnownIssueLostWebRTCVideoCountsAsAStill`.
+
+**Fix.** The count of payload bytes decides, which excludes padding. While video is overdue the node requests a report every 100 ms, so the answer comes within the 500 ms for which audio waits anyway.
+It then requests a keyframe. A sender whose reports count nothing more for 1.5 s has a still again (`TestAudioStopsOnlyWhileReportsCountVideoThatDoesNotArrive`).

@@ -46,3 +46,5 @@ bursts, up to 1 s later. That figure is calculated.
 `TestStallThatWasHeldAsAPauseIsMarkedAndKeepsItsDates`, `TestStallOfAnyLengthAfterASilentPauseKeepsItsDates`
 and `TestLossWithinAGroupOfBFramesOmitsPicturesOnlyAtItsMark`, under `internal/ingest`.
 `TestVideoResumesAfterALossWithIntactPictures` in `e2e/transcoder` allows no unmarked omission.
+
+**Later.** [The classifier](../classifier.md) replaced these mechanisms, and ended the cases that were open.

@@ -136,12 +136,12 @@ func (c *Classifier) releasePictures(t *videoTrack, isFinal bool) {
 		switch {
 		case isLast && !isFinal && c.mayPictureContinue(t):
 			return
-		case !t.hasHoles && (isLast && isFinal || !isLast && t.pending[len(group)].order.IsReset) && (missingCount > 0 || t.lacksFirstBFrames(group)):
+		case (isLast && isFinal || !isLast && !t.hasHoles && t.pending[len(group)].order.IsReset) && (missingCount > 0 || t.lacksFirstBFrames(group)):
 			// The B-frames are lost, or the encoder has discarded them.
 			c.dropPictures(t, len(group))
 		case !isClosed && !isFinal:
 			isSlow := (int64(len(group))+missingCount)*t.frameInterval > maxGroupWait
-			if len(group) > t.outputCount && (isSlow || c.isPauseStarting(t, &group[0])) {
+			if len(group) > t.outputCount && (isSlow || c.isPauseStartingIn(t, &group[0])) {
 				c.outputPictures(t, group, false, false)
 			}
 			return

@@ -44,6 +44,8 @@ type pauseState struct {
 	displayed, onTime progress
 	// pauseTime is the presentation time at which the newest pause ends, or noPauseTime once pictures have passed it.
 	pauseTime int64
+	// lookaheadEndTime is the arrival time by which the pictures from before that pause have left any encoder.
+	lookaheadEndTime int64
 	// isPauseAssumed reports that it has lasted longer than its audio.
 	isPauseAssumed bool
 	// isPromptPause reports that the pictures after the track's earlier pauses were on time.
@@ -79,10 +81,11 @@ func (c *Classifier) measureIntervals(t *videoTrack, added *picture) {
 }
 
 // calculatePauseEnd returns the decode time up to which the track's picture does not change.
-func (c *Classifier) calculatePauseEnd(t *videoTrack) (decodeTime int64, isCertain bool) {
+func (c *Classifier) calculatePauseEnd(t *videoTrack) int64 {
 	elapsed := c.now - t.displayed.arrivalTime
 	confirmed := min(c.audio.receivedDuration-t.displayed.audioDuration, elapsed, max(c.audio.readTime-t.displayed.arrivalTime+MaxJitter, 0))
-	duration, isCertain := confirmed, c.IsRealTime || t.isPromptPause && !t.mayReorder() || confirmed > maxPictureDelay
+	isOverdue := confirmed > maxPictureDelay && (c.now-t.received.arrivalTime > maxPictureDelay || t.isPauseCertain())
+	duration, isCertain := confirmed, isOverdue || c.IsRealTime || t.isPromptPause && !t.mayReorder()
 	if t.displayed.arrivalTime-t.silentEndTime < silentPauseMemory && t.silentDuration > MaxJitter && (!c.IsRealTime || !c.audio.hasStarted) {
 		duration, isCertain = min(confirmed+t.silentDuration, elapsed), elapsed-confirmed > maxStallDuration+min(t.frameInterval, MaxJitter)/2 || isCertain && elapsed-confirmed <= MaxJitter
 	}
@@ -91,7 +94,7 @@ func (c *Classifier) calculatePauseEnd(t *videoTrack) (decodeTime int64, isCerta
 	} else if !isCertain {
 		duration = min(duration, min(t.frameInterval, MaxJitter)+provisionalDuration)
 	}
-	return t.displayed.decodeTime + duration, isCertain
+	return t.displayed.decodeTime + duration
 }
 
 // canPause is false while video is lost, and for a track that others continue without: its gaps make players change to a rung that moves.
@@ -100,15 +103,20 @@ func (c *Classifier) canPause(t *videoTrack) bool {
 		c.timeline.videoTime-max(t.latestTime-t.reorderDelay, t.displayed.decodeTime) <= max(maxRungLag, 2*t.frameInterval)
 }
 
-// isPauseStarting reports a pause that would take the time of an incomplete group. A provisional one only delays a group that ends within it.
-func (c *Classifier) isPauseStarting(t *videoTrack, last *picture) bool {
-	decodeTime, isCertain := c.calculatePauseEnd(t)
-	return decodeTime-t.decodeTime >= minPauseStep && t.decodeTime <= t.displayed.decodeTime+MaxOverlap+t.frameInterval && c.canPause(t) &&
-		(isCertain || last.hostTime+t.shift-t.reorderDelay > decodeTime+MaxJitter)
+// isPauseStartingIn reports a pause before the last picture of an incomplete group, as a recording has. The group's earlier pictures
+// have arrived in time, and must precede that pause.
+func (c *Classifier) isPauseStartingIn(t *videoTrack, last *picture) bool {
+	decodeTime := c.calculatePauseEnd(t)
+	return decodeTime-t.decodeTime >= minPauseStep && !t.isPauseCertain() && c.canPause(t) && last.hostTime+t.shift-t.reorderDelay > decodeTime+MaxJitter
+}
+
+// isPauseCertain reports that the newest frame is a pause which is longer than a provisional one.
+func (t *videoTrack) isPauseCertain() bool {
+	return t.decodeTime > t.displayed.decodeTime+MaxOverlap+t.frameInterval
 }
 
 func (c *Classifier) detectPause(t *videoTrack) {
-	decodeTime, _ := c.calculatePauseEnd(t)
+	decodeTime := c.calculatePauseEnd(t)
 	if decodeTime-t.decodeTime < minPauseStep || !c.canPause(t) {
 		return
 	}
@@ -120,6 +128,7 @@ func (c *Classifier) detectPause(t *videoTrack) {
 		// Outstanding B-frames may be presented at any time from their decode times on.
 		pause.CompositionOffset = int32(t.reorderDelay)
 	}
+	t.lookaheadEndTime = c.now + maxTrackLead
 	t.isPauseAssumed = decodeTime-t.displayed.decodeTime > c.audio.receivedDuration-t.displayed.audioDuration+MaxOverlap
 	t.decodeTime, t.pauseTime = decodeTime, decodeTime+int64(pause.CompositionOffset)
 	t.outputTime, c.frames = max(t.outputTime, t.pauseTime), append(c.frames, pause)
@@ -185,7 +194,8 @@ func (c *Classifier) checkProgress(t *videoTrack, mappedTime int64, arrived arri
 		timeout += maxTrackLead
 	}
 	if lag > MaxJitter+t.batchDuration || t.isLate(mappedTime) {
-		if !t.isBehind || lag <= t.behindLag-minGain {
+		// A lookahead is as long after each pause.
+		if !t.isBehind || lag <= t.behindLag-minGain || c.hasLookahead(t) && arrived.arrivalTime-t.latest.arrivalTime > maxPictureDelay {
 			t.isBehind, t.behindSince, t.behindLag = true, arrived.arrivalTime, lag
 		}
 		if arrived.arrivalTime-t.behindSince < timeout {

@@ -212,7 +212,11 @@ func (c *Classifier) mapPicture(t *videoTrack, next *picture, arrived arrival, m
 	if next.presentationTime, next.IsLate = mappedTime, t.isLate(mappedTime); next.IsLate {
 		t.isPromptPause = false
 	} else {
-		interval := min(max(mappedTime-t.latestTime, 0), t.frameInterval, MaxJitter) / catchUpSpeed
+		// A lookahead's pictures keep their pace, because the pause that has delayed them follows them, and absorbs the delay.
+		interval := min(max(mappedTime-t.latestTime, 0), t.frameInterval, MaxJitter)
+		if !c.hasLookahead(t) || c.now >= t.lookaheadEndTime || t.outputTime == t.pauseTime {
+			interval /= catchUpSpeed
+		}
 		t.outputTime = max(mappedTime, t.outputTime+max(interval, MinPictureInterval)+missingDuration/catchUpSpeed)
 		next.presentationTime = t.outputTime
 	}

@@ -85,6 +85,25 @@ func TestShortStillLosesNothingAndLooksNoFresher(t *testing.T) {
 	}
 }
 
+// A constant frame rate would omit pictures that are closer together than the host sent them.
+func TestProvisionalPauseCompressesNoPictureOfALookahead(t *testing.T) {
+	t.Parallel()
+	runAtEachPicture(t, "1.15 s", func(t *testing.T, start float64) {
+		p, omittedCount := checkPictureOrder(t, buildPause(pausingEncoders[2], start, 1.15))
+		require.Zero(t, omittedCount)
+		var times []int64
+		for _, frame := range p.classified {
+			if frame.Track == 0 && !frame.IsPause {
+				times = append(times, getPresentationTime(frame))
+			}
+		}
+		slices.Sort(times)
+		for index := range times[1:] {
+			require.GreaterOrEqual(t, times[index+1]-times[index], int64(frameDuration))
+		}
+	})
+}
+
 // checkNoPictureLooksFresher compares the errors of the dates with that of the first picture.
 func (p *pipeline) checkNoPictureLooksFresher(messages []message, tolerance int64) {
 	stored := p.readStoredFrames()
