@@ -63,4 +63,6 @@ starts the next process ahead of time, and moves to it at a keyframe.
 - Audio got its own process so that neither track waits for the other. In the backlog of a paused node, 12 s of video then overtook it, and the
   packager replaced it with silence. Video now waits for audio that the host sent before it, for at most 1 s.
 - The check of `frame_num` took the removed leading pictures of an open GOP for missing references.
+- Decode order was thought to make the new decoder after a loss in an open GOP unnecessary. B-frames then referred to pictures from before the loss,
+  after 1 of 18 losses, which a flat test picture did not show. A gray picture of another size now resets the running decoder.
 - A host whose video ends before its audio seemed to lose its last pictures. ffmpeg had written its encoder's lookahead after all audio.

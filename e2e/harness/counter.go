@@ -23,15 +23,20 @@ func FormatCounterInput(frameRate, seconds float64) string {
 		frameRate, seconds, counterBlackLuma, counterLumaStep, counterBase)
 }
 
-// DecodeCounter returns the index that each of a 128x72 track's pictures shows, and fails for a damaged one.
-func DecodeCounter(t *testing.T, track media.VideoTrack, pictures []media.Frame) (indexes []int) {
-	t.Helper()
-	const width, height, margin = 128, 72, 16
+// DecodePictures returns the raw samples of H.264 pictures.
+func DecodePictures(t *testing.T, track media.VideoTrack, pictures []media.Frame) []byte {
 	units := [][]byte{nil, track.SPS, track.PPS}
 	for _, picture := range pictures {
 		units = append(units, avc.SplitUnits(picture.Data, avc.LengthSize)...)
 	}
-	decoded := PipeThroughFFmpeg(t, "-v error -threads 1 -f h264 -i - -fps_mode passthrough -f rawvideo -", bytes.Join(units, []byte{0, 0, 1}))
+	return PipeThroughFFmpeg(t, "-v error -threads 1 -f h264 -i - -fps_mode passthrough -f rawvideo -", bytes.Join(units, []byte{0, 0, 1}))
+}
+
+// DecodeCounter returns the index that each of a 128x72 track's pictures shows, and fails for a damaged one.
+func DecodeCounter(t *testing.T, track media.VideoTrack, pictures []media.Frame) (indexes []int) {
+	t.Helper()
+	const width, height, margin = 128, 72, 16
+	decoded := DecodePictures(t, track, pictures)
 	require.Len(t, pictures, len(decoded)/(width*height*3/2))
 	for samples := range slices.Chunk(decoded, width*height*3/2) {
 		index := 0

@@ -14,8 +14,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/e2e/harness"
 	"vaselka/internal/ingest/transcoder"
 	"vaselka/internal/media"
 	"vaselka/internal/media/avc"
@@ -203,4 +205,31 @@ func TestCaptionsOfEveryPictureAreOutputOnceAndInOrder(t *testing.T) {
 			require.Equal(t, expected, actual)
 		})
 	}
+}
+
+// Pictures from before a loss must not stay among the decoder's references, whatever their frame numbers and order counts are.
+func TestOpenGOPResumesIntactAfterLossesOfAnyLength(t *testing.T) {
+	t.Parallel()
+	const pictureSize, maxMeanDifference = 128 * 72 * 3 / 2, 3
+	const source = "-f lavfi -i testsrc2=size=128x72:rate=30:duration=40,gblur=sigma=2,scroll=h=0.02"
+	reference := runFFmpeg(t, nil, source+" -f rawvideo")
+	input := demultiplex(t, runFFmpeg(t, nil, source+" -c:v libx264 -preset veryfast -threads 1 -qp 5 -x264-params open-gop=1:b-adapt=0:scenecut=0:keyint=59 -f mpegts"))
+	for index := 70; index < len(input); index += 63 {
+		input[index].FollowsLoss = true
+	}
+	runWithEachFFmpeg(t, "H.264", func(t *testing.T, executable string) {
+		outputs := transcodeWithOptions(t, transcodingOptions{executable: executable, maxOmittedDuration: 2 * media.Timescale}, input)
+		pictures := outputs.listPictures()
+		decoded := harness.DecodePictures(t, outputs.pictures[0].Format.Video[0], pictures)
+		require.Greater(t, len(pictures), 500)
+		for position, picture := range pictures {
+			index, difference := int(picture.DecodeTime-pictures[0].DecodeTime)/frameDuration, 0
+			for offset, expected := range reference[index*pictureSize:][:pictureSize] {
+				actual := decoded[position*pictureSize+offset]
+				difference += int(max(expected, actual) - min(expected, actual))
+			}
+			assert.Less(t, difference, maxMeanDifference*pictureSize, "picture %d", index)
+		}
+		require.Zero(t, outputs.restartCount)
+	})
 }

@@ -37,7 +37,7 @@ func encodeAudio(group *processGroup, commands <-chan *command, handleResult fun
 				return err
 			}
 		}
-		if err := current.write(append(buildBlockHeader(next.Audio.Position, true, len(next.data)), next.data...)); err != nil {
+		if err := current.write(appendPacket(nil, next.Audio.Position, true, next.data)); err != nil {
 			return err
 		}
 	}

@@ -28,6 +28,8 @@ type pictureCommand struct {
 	IsKeyframe           bool
 	// IsHeld asks to hold the decoded picture until a frame has a later one. Otherwise it serves only as a reference.
 	IsHeld bool
+	// NeedsReset asks to discard the references of H.264 first.
+	NeedsReset bool `json:",omitempty"`
 }
 
 // frameCommand encodes a held picture on every rung.

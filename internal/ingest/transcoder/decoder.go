@@ -2,6 +2,7 @@ package transcoder
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/media/avc"
 )
 
 // The decoder writes each held picture as 4:2:0 samples, and a line of ffmpeg's framecrc format with its time.
@@ -76,7 +78,12 @@ func (d *decoder) writePictures(commands <-chan *command) {
 		if !next.Picture.IsHeld {
 			packetTime |= decodeOnlyFlag
 		}
-		data := append(buildBlockHeader(packetTime, next.Picture.IsKeyframe, len(next.data)), next.data...)
+		var data []byte
+		if next.Picture.NeedsReset {
+			resetTime := next.Picture.ID*timeStep - decodeOnlyFlag
+			data = appendPacket(appendPacket(data, resetTime, true, buildResetPicture()), resetTime, false, []byte(startCode+avcEndOfSequence))
+		}
+		data = appendPacket(data, packetTime, next.Picture.IsKeyframe, next.data)
 		emptyUnit, emptyCount := startCode+hevcAccessUnitDelimiter, 0
 		if d.codec == media.VideoH264 {
 			emptyUnit, emptyCount = startCode+avcEndOfSequence, 1
@@ -86,12 +93,20 @@ func (d *decoder) writePictures(commands <-chan *command) {
 			emptyCount += d.threadCount - 1
 		}
 		for range emptyCount {
-			data = append(append(data, buildBlockHeader(packetTime|timeStep/2|decodeOnlyFlag, false, len(emptyUnit))...), emptyUnit...)
+			data = appendPacket(data, packetTime|timeStep/2|decodeOnlyFlag, false, []byte(emptyUnit))
 		}
 		if _, err := d.input.Write(data); err == nil {
 			d.writtenID.Store(next.Picture.ID)
 		}
 	}
+}
+
+// buildResetPicture returns an H.264 picture of 16x16. A change of size is the only input after which ffmpeg has neither references
+// nor order counts. B-frames after a recovery point could otherwise refer to pictures from before a loss.
+func buildResetPicture() []byte {
+	const baselineSPS = "\x67\x42\x00\x0a\xda\x79"
+	gray, _ := avc.BuildGrayPicture([]byte(baselineSPS), 0) // The SPS is valid.
+	return bytes.Join(append([][]byte{nil, []byte(baselineSPS)}, avc.SplitUnits(gray, avc.LengthSize)...), []byte(startCode))
 }
 
 func (d *decoder) expectPicture(expected *pictureCommand) {

@@ -122,3 +122,7 @@ func buildBlockHeader(packetTime int64, isKeyframe bool, dataSize int) []byte {
 	}
 	return buildElementStart(idCluster, dataSize, buildNumber(idTimestamp, uint64(packetTime)), buildElementStart(idSimpleBlock, dataSize, header))
 }
+
+func appendPacket(stream []byte, packetTime int64, isKeyframe bool, data []byte) []byte {
+	return append(append(stream, buildBlockHeader(packetTime, isKeyframe, len(data))...), data...)
+}

@@ -31,6 +31,8 @@ type picture struct {
 	isKeyframe, isReference bool
 	// recoveryCount is the number of reference pictures after a keyframe that complete its intra refresh.
 	recoveryCount int
+	// needsReset reports a recovery point of H.264 with B-frames. videoPlan clears it unless the picture follows a loss.
+	needsReset bool
 	// lacksReference reports that the stream omits a reference picture just before this one.
 	lacksReference bool
 	// isOmitted reports that no frame shows the picture.
@@ -70,7 +72,7 @@ func (a *pictureAssembler) assembleUnits(declared *media.VideoTrack, frame *medi
 	if len(declared.SPS) > 0 && len(declared.PPS) > 0 && (!bytes.Equal(declared.SPS, a.declared.SPS) || !bytes.Equal(declared.PPS, a.declared.PPS)) {
 		units = slices.Insert(units, 0, declared.SPS, declared.PPS)
 	}
-	data, hasSets, hasSlice := make([]byte, 0, len(frame.Data)), false, false
+	data, hasSets, hasSlice, isIDR := make([]byte, 0, len(frame.Data)), false, false, false
 	for _, unit := range units {
 		switch kind := bitstream.ClassifyUnit(codec, unit); {
 		case kind == bitstream.UnitFirstSet || kind == bitstream.UnitParameterSet:
@@ -84,7 +86,7 @@ func (a *pictureAssembler) assembleUnits(declared *media.VideoTrack, frame *medi
 			if slice, err := a.sets.ParseSlice(unit); err == nil {
 				assembled.isReference, assembled.lacksReference = slice.IsReference(), !a.references.AddPicture(&slice) && !frame.FollowsLoss
 			}
-			hasSlice = true
+			hasSlice, isIDR = true, kind == bitstream.UnitKeyframeSlice
 		}
 		data = append(append(data, startCode...), unit...)
 	}
@@ -92,7 +94,7 @@ func (a *pictureAssembler) assembleUnits(declared *media.VideoTrack, frame *medi
 		if a.source == nil || frame.FollowsLoss {
 			a.references = avc.ReferenceCounter{} // The classifier removes the leading pictures of an open GOP here.
 		}
-		a.source = describeSource(a.declaredFormat, declared, units)
+		a.source, assembled.needsReset = describeSource(a.declaredFormat, declared, units), codec == media.VideoH264 && !isIDR && !a.declaredFormat.ForbidsReordering
 		assembled.isKeyframe, assembled.recoveryCount, assembled.data = true, findRecoveryCount(codec, units), slices.Concat(a.parameterSets, data)
 		if frame.FollowsLoss && codec == media.VideoH265 {
 			assembled.data = slices.Concat([]byte(startCode+hevcEndOfSequence), assembled.data)

@@ -105,6 +105,7 @@ func (p *videoPlan) addPicture(declared *media.VideoTrack, frame *media.Frame, n
 	if p.source == nil || *p.source != *added.source {
 		p.source, p.sourceChangeTime = added.source, frame.DecodeTime
 	}
+	added.needsReset = added.needsReset && len(p.recoveryPoints) == 0
 	added.id, added.presentationTime, added.arrivalTime = p.getNextPictureID(), frame.DecodeTime+offset, now
 	p.pictures, p.size = append(p.pictures, added), p.size+len(added.data)
 	p.decodeTime, p.minOffset = max(p.decodeTime, frame.DecodeTime), min(p.minOffset, offset)

@@ -85,7 +85,8 @@ func (t *Transcoder) sendFrame(frame *plannedFrame, now time.Time) {
 			return
 		}
 		if isHeld := !encoded.isOmitted && encoded.presentationTime >= shown.presentationTime; isHeld || encoded.isReference {
-			r.send(&command{Picture: &pictureCommand{encoded.id, encoded.presentationTime, encoded.isKeyframe, isHeld}, data: encoded.data})
+			needsReset := encoded.needsReset && (next.Keyframes == nil || encoded.id != shown.keyframeID) // A new decoder has no references.
+			r.send(&command{Picture: &pictureCommand{encoded.id, encoded.presentationTime, encoded.isKeyframe, isHeld, needsReset}, data: encoded.data})
 		}
 	}
 	r.nextFrameIndex = frame.index + 1

@@ -156,7 +156,7 @@ func TestNewPipelineDecodesFromAKeyframeAndEncodesOnlyNewFrames(t *testing.T) {
 		s.restartPipeline(errors.New("killed"))
 		require.Len(t, s.decoded, 20)
 		for index, decoded := range s.decoded {
-			require.Equal(t, pictureCommand{int64(60 + index), int64(60+index) * frameDuration, index == 0, index >= 10}, *decoded)
+			require.Equal(t, pictureCommand{int64(60 + index), int64(60+index) * frameDuration, index == 0, index >= 10, false}, *decoded)
 		}
 		s.encodeFrames(100)
 		require.Len(t, s.video, 80)
