@@ -62,6 +62,8 @@ On a running cluster, ffmpeg encoded a counter with x264's `veryfast` in real ti
 
 | Stills | Pictures that reached a viewer | Missing without a mark, or out of order | Gaps | Audio |
 |---|---|---|---|---|
+| 0.3 to 0.9 s, as a recording | 663 of 663 | 0 | 0 before the end | 23.9 to 24.0 of 24 s |
+| 0.33 s of every 0.83 s | 435 of 435, less the last 5 over SRT once | 0 | 0 | 23.7 to 24.0 of 24 s |
 | 2.5 and 6 s | 430 to 436 of 466. The rest were in the lookahead. | 0 | 0 | 23.8 to 24.0 of 24 s |
 
 ## What stays indistinguishable

@@ -13,3 +13,4 @@ That is worse than two repeated pictures. A fix has to request another keyframe 
 **Test.** `TestKnownIssueOverlappingEncodersRepeatPictures`.
 
 **Fix.** The page starts the new session's video only after it has closed the old one, so no picture is sent twice. With that, the writer can compare each frame's own capture time without losing a second.
+Four drains in one show had no step back, and no interval of over 100 ms (`TestMoveOfTheHostPageRepeatsNoPicture`).

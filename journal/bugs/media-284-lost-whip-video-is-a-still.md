@@ -14,3 +14,4 @@ until the picture moves. A fix must also request a keyframe, and cope with a sen
 
 **Fix.** The count of payload bytes decides, which excludes padding. While video is overdue the node requests a report every 100 ms, so the answer comes within the 500 ms for which audio waits anyway.
 It then requests a keyframe. A sender whose reports count nothing more for 1.5 s has a still again (`TestAudioStopsOnlyWhileReportsCountVideoThatDoesNotArrive`).
+With Chromium as the host and all video packets dropped for 8 s, the playlist had 8 gaps and then a discontinuity.
