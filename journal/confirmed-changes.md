@@ -71,3 +71,9 @@ fails it within 100 seeds. `stale-keys.yaml`, `sold-out.yaml` and `ingest-return
 
 One gap remains. A broadcast whose encoder leaves before its first record is released after 1.5 s, and takes with it what was left
 of the previous broadcast's 16 s window.
+
+## An end that the writer cannot commit
+
+With the writer, a store and a control node cut off in a cluster with arbiters, ending a cue got 503 after 6.0 s, where `87da2dd` gave 202 after 1.5 to 2.5 s. A stalled writer had stopped listing gaps, so that a running host
+is not reported away, and no record was left to carry the end. A gap for the cue's sake would bring that report back, and no viewer would get it. The writer now says that it holds the command, which makes an end pending: 202 after
+3.1 s, also 8 s into the partition. A start or an update still gets 503, because its answer is the committed cue. One deadline now covers all steps of such a request; the read of the channel had added a second.
