@@ -51,7 +51,10 @@ If every member has restarted, the bound is still 4,800, and the stream's name c
 The wrong guess was that players needed no change, because every fourth attempt of a failover asks the router. They back off between attempts, so a recovery cost some of them 14 s more, and others missed the 17 s between the two recoveries altogether. A 410 now
 sends them to the router at once. Released players keep that delay, which a 404 would have avoided, at the price of a way to poison caches that lack `stream` in their key.
 
-Not solved, and known only from reading the code: a player core that stays open through a recovery whose media sequence numbers are lower gets the new URL, but waits for its old position until it is restarted. It did so before too. The browser `Player` restarts its core if it sees the router's 404 in between.
+A player core that stays open through a recovery whose media sequence numbers are lower gets the new URL, but waits for its old position. In Chromium, the watch page
+showed RECONNECTING for the 30 s of the test, with the previous release too. The browser `Player` now starts a session whenever its core requests another stream. Two triggers do not work: a 410 is missed
+if the router is asked first, and a successful response never comes, because the old position is too far ahead. The picture must be cleared too, or the page stays at BUFFERING.
+The Go player has no such wrapper, and its caller must load the channel again.
 
 ## The checker
 

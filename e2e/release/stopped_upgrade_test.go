@@ -68,6 +68,7 @@ func TestUpgradeWithAStop(t *testing.T) {
 		waitUntilHealthy(t, node)
 	}
 	startBroadcast()
+	assert.GreaterOrEqual(t, readNextSequence(), releasedSequence, "the first playlist after the upgrade")
 	harness.WaitUntil(t, "higher sequence numbers", func() bool { return readNextSequence() > releasedSequence+2 })
 	runReleased("channel", "cue", "shop", "upgraded", "title=Linen shirt")
 

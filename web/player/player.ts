@@ -47,6 +47,8 @@ export class Player extends EventTarget {
   #isRunning = false;
   /** It is false while the element can only be playing what it buffered before a pause. */
   #hasSessionMedia = false;
+  /** The stream that the session's media playlists name, or "". */
+  #streamID = "";
   /** The router has listed a broadcast, so a viewer who has no picture misses it, whatever idleState is. */
   #hasBroadcast = false;
   /** When a playlist last said that the host is away. */
@@ -143,6 +145,7 @@ export class Player extends EventTarget {
     const isRouter = url.split("?")[0] === this.#url.split("?")[0];
     const response = await this.#reporter.fetchPlaylist(url, signal, isPrefetch, isRouter);
     if (isRouter && response.ok && !isPrefetch) this.#hasBroadcast = true;
+    if (!isPrefetch && !signal.aborted) this.#followStream(new URL(url).searchParams.get("stream"));
     if (isPrefetch || !(response.status === 403 || (response.status === 404 && isRouter))) return response;
     const message = (await response.text()).trim();
     signal.throwIfAborted();
@@ -158,6 +161,14 @@ export class Player extends EventTarget {
     return response;
   };
 
+  /** Another stream may have lower numbers, which the session would take for a stale edge's. */
+  #followStream(streamID: string | null): void {
+    this.#streamID ||= streamID ?? "";
+    if (!streamID || streamID === this.#streamID) return;
+    this.#clearPicture("connecting");
+    this.#startSession();
+  }
+
   /** Downloads only for a viewer who sees or hears the result, and returns to live afterwards. */
   #updateActivity = (): void => {
     if (!this.#url) return;
@@ -170,7 +181,7 @@ export class Player extends EventTarget {
   };
 
   #startSession(): void {
-    [this.#isRunning, this.#hasSessionMedia] = [true, false];
+    [this.#isRunning, this.#hasSessionMedia, this.#streamID] = [true, false, ""];
     this.#deliveryTime = this.#healthyTime = performance.now();
     this.#reporter.restartJoin(this.#getReportedStatus());
     this.#playback.load(this.#url);
