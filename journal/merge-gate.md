@@ -41,6 +41,11 @@ So the tests mostly wait, and their number of cores, not their CPU time, bounded
 - **`TestSafetyHoldsUnderFaults`** has the nine faults of `TestPromisesHoldUnderFaults`, and judges every rule of P1 to P4 except "answered late". The original is extended, unchanged.
 - **Injected bugs** are extended, but their replaced lines go stale within an hour of work on the edge, as one did. The gate checks that they still apply and compile.
 
+## Result
+
+One run of the gate's 258 jobs took 514 s on 24 cores that other work also used, with the packages installed and a partly warm build cache. The preparations took 42 s. The longest jobs were
+the race tests of `fanout` (173 s) and `muxer` (165 s), so the sum of the jobs bounds the run, and more cores shorten it. Its three failures were a linter's finding, a failure of the pages' checks and missing journal entries.
+
 ## Known issues
 
 A known-issue test used to pass when its bug did not show, so it could not fail. It now fails then, and a symptom that is an error must match a pattern. Some of these tests do not show their bug in a typical run:
