@@ -48,6 +48,12 @@ Three control nodes, three origins and one live channel on three cores. Three al
 The simulation runs 2,000 seeds of crashes, restores, lost messages and changes of the set over a model of Raft. Without the comparison of positions, 897 seeds lose a confirmed change;
 with a smaller read quorum, 191; without the joint set, 2. Using the member's own set in place of the newest failed no seed, so it has a directed test.
 
+On real processes, two runs of 100 s created channels through all three control nodes during 56 random rounds of kills, pauses and restored snapshots of one or two members.
+All 5,260 confirmed channels were on every member after each round, and no member panicked or lost its first proposal.
+
+With proxies that put 250 ms of round trip between three zones, in one run: the first start took 11 s, a restored member 6 s, and a restart without one zone 9 s. Creating a channel took
+1.8 to 4.1 s, which is close to the 5 s after which it is pending. A confirmation needs two linearizable reads and one round trip to a witness.
+
 The package did not shrink much: 5,666 lines against 5,671. The old mechanism's files went, but the copy, the listener and the changes of the set are new.
 
 ## What went wrong
