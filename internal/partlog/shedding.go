@@ -72,7 +72,8 @@ type shedding struct {
 	suspendedAt, suspensionDelay time.Duration
 	// resumedShare grows while resumptions leave spare CPU time.
 	resumedShare float64
-	// takeoverCount is the number of takeovers that have a slot, and hasQueuedTakeovers reports that others wait for one.
+	// takeoverCount is the number of takeovers that have a slot, and hasQueuedTakeovers reports that others, of running
+	// broadcasts, wait for one.
 	takeoverCount      int
 	hasQueuedTakeovers bool
 }
@@ -84,7 +85,7 @@ func (t *takeover) takeSlot() bool {
 		return true
 	}
 	if t.isQueued = s.hasQueuedTakeovers || !t.hasFreeSlot(); t.isQueued {
-		s.hasQueuedTakeovers = true
+		s.hasQueuedTakeovers = s.hasQueuedTakeovers || t.channel.state.HasWriter()
 		return false
 	}
 	t.slotAt = n.readClock()

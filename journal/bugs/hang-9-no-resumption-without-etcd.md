@@ -20,3 +20,7 @@ a position of the old timeline after the new one had committed, which breaks P3.
 **Cost.** A writer raises its limit every 800 segments instead of 1,800. An abandoned timeline skips up to 4,800 numbers instead of 3,600. A writer that is cut off keeps its window in memory until it learns of its successor.
 
 **Tests.** `TestChannelResumesWithoutEtcdWhenItsStoreReturns`, `TestMemberThatHasForgottenItsSealRenewsNoLease` and `TestSequenceLimitLastsForThirtyMinutesOfShortSegments`.
+
+**24 hours, on paper.** That needs a reserve of 173,000 numbers. A timeline that is lost with all its members raises the discontinuity number by the reserve too, and hls.js
+[scans an array of that length](hang-22-hlsjs-and-large-discontinuity-numbers.md). The fixed margin of a restore would cover 57 lost timelines instead of 2,000. The discontinuity numbers therefore need a limit of their own
+in etcd first, and the restore a larger margin. Neither is built.

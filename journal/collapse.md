@@ -1,0 +1,123 @@
+# An overload that sustained itself
+
+## Problem
+
+1,000 small channels ran on six origins and eight cores, with a deal reach of 96%. After the loss of a zone it fell to 0% on every channel, and
+stayed there when the zone returned. The total work after the loss is smaller than before, so the recovery itself kept the cluster down.
+
+It was reproduced with 400 and 500 channels on four cores. These are the events of one 45 s run with 500 channels, which collapsed even before its fault:
+
+| Event | Count | Needed |
+|---|--:|--:|
+| Encoder connections, of which forwarded | 4,031; 2,932 | About 670; 0 |
+| Takeovers for an encoder, the first 500 included | 833 | About 670 |
+| Replacements of stores | 709 | 0 |
+| Handovers | 59 | 0 |
+
+A profile showed no single cost. An origin used 6 to 7 ms of CPU time per channel and second: two fifths for encoders' connections, a sixth in the log's loop, and the rest
+for writes, the disk and garbage. In the collapse, lists of headers and the search for the next payload to fetch added a sixth.
+
+## The loops
+
+| A timeout of | Created | Now |
+|---|---|---|
+| An encoder, after 300 ms | A handshake, a query, and forwarding for 5 s, which doubles the largest cost | The origin announces a longer timeout, and sends fewer heartbeats. |
+| An encoder's backlog, after 6 s | The same | It returns to its writer. |
+| An acceptance, after 1 s | A handshake each second | The origin holds the hello, and sends a notice each second. |
+| A writer's probes | A refusal of its encoder, or new stores | A peer that lacks CPU time counts as alive while its answers, for any channel, keep arriving. |
+| A query of the writer | A takeover | The same. The query is lost only once a later ping has been answered. |
+| A seal | A new timeline | The same |
+| A ping, or etcd's confirmation | A handover of every channel | The node's own queue delay is subtracted. |
+| A barrier, after 400 ms | Probes, referrals, a handover, and a second subscription with 3 s of payloads | Results carry the queue delay. A node replaces a parent only if it passed a barrier that the parent has not. |
+| Probes, loss probes, lists, seals and fetches | Repetitions at a fixed rate | Their intervals grow with the queue delay. |
+| None: a full queue | Dropped barriers | Barriers have their own queue. |
+| None: a takeover | 100 fetches and as many copies per channel, paced only by bytes | Copies wait for spare CPU time, and are paced by count too. |
+
+Players still open their backups. For a suspended channel they keep their edge and wait for `Retry-After`, and an edge then sends a barrier every 800 ms.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A lower cost per channel: heartbeats and probes per pair | Not built. It moves the threshold by perhaps a third (estimated from the profile), and removes no loop. |
+| Priorities inside the loop's queue | Not built. The loop has a sixth of the CPU time, and the goroutines that decode, package and write have no priorities. Order must come from admission. |
+| Longer timeouts everywhere | [Tried before](bugs/hang-16-takeovers-at-the-onset-of-an-overload.md): real failovers miss their targets. |
+| Infer the overload from round trips | That [exists](placement.md#shared-slowness), and needs three separate delays. A standing queue is one. It also cannot tell a slow link, which a handover cures. |
+| Shed by commit latency | Not built. A slow disk or link would suspend channels for nothing. |
+| **Measure the node's own queues, announce that, and admit work by it** | Chosen |
+
+## Measuring the lack of CPU time
+
+| Signal | Result |
+|---|---|
+| The wait of a task for a processor and for the loop, one sample at a time | Enough on shared cores. Under a quota of 0.12 cores it saw nothing, since the queues were in the kernel while the process was stopped: 3% deal reach. |
+| Also half of a stop, if three stops cover most of the time | 24% in the same run |
+| The median of the three stops | On a busy machine, two pauses of 2 s and one of 20 ms were suspected of counting, and a failover took 2.2 s. The shortest of the three counts now. |
+| Samples that do not wait for each other, and ticks that count an overdue one | In the simulation, a node with 18 s of queue had reported far less, and handed all of its channels over. |
+
+## What each step gained
+
+The steps are cumulative, with one run each. 360 channels had 0.3 of their origins' CPU time for 20 s, and the figure is the deal reach from the 5th to the 19th second of that.
+Single runs differed by as much as 24 points.
+
+| Step | Deal reach |
+|---|--:|
+| Announced delays, slots for takeovers, and suspensions of up to 30% | 3% |
+| Stops count as delay | 0 and 24% |
+| Suspensions of up to half | 35 and 40% |
+| A suspended channel's barriers carry the delay, are 800 ms apart, and renew no lease; a long delay sheds after 250 ms | 45% |
+| Resumption under 20 ms instead of 10; timeouts that start to grow at 10 ms | 52% |
+
+The first step alone ended the collapse after a zone's loss, with 400 channels on four cores: 40 and 64% before, 97% after. Its parts were not measured apart.
+
+The wrong guess was that a suspended channel costs nothing. Its barrier results lacked the queue delay, so its edges took their lateness for a fault, and the origins
+answered 4,000 barriers a second instead of 900.
+
+## Full size
+
+Six origins, three relays, six edges, three routers and 400 viewers ran over TLS on an idle machine with 32 cores. The generator had eight cores of its own, and frames
+had a fiftieth of their size. Old and new alternated, with a new seed each. A zone was killed at 20 s for 15 s, and the deal reach is that from 25 to 35 s.
+
+| Channels, server cores | 219071b | Now | Suspensions |
+|---|--:|--:|--:|
+| 1,000, 8 | 1.7, 26.2 and 39.3% | FINAL | FINALS |
+| 1,000, 7 | 0%, also before the fault | 96.2% | 1,102 |
+| 700, 5 | 0% | 96.2% | 561 |
+| 1,200, 8 | 0% | 97.4%, in an invalid run | 1,264 |
+| 1,000, with 4 of 8 cores from 10 to 30 s and no other fault; deal reach from 20 to 30 s | 0% three times, and still 20 s later | 82.8, 96.0 and 96.6% | 956 to 1,343 |
+
+The last four rows shared the machine in pairs. Their load exceeds the cores, so channels were suspended: never one of the eight most popular, and most have no viewer.
+In the last row, all had resumed within 3 s of the cores' return. In the rows for 7 and 5 cores, a probed channel missed the target of 3 s after the zone's return, with 5.7 and 3.6 s.
+
+On idle cores, the longest interval between parts was 596 ms in `origin-pause.yaml` and 735 ms in `writer-partition.yaml`. On two cores, ten pauses of a writer took at most 630 ms before
+and 689 ms after, and ten inbound partitions 897 and 971 ms (one run each).
+
+## The simulation
+
+`overload_test.go` gives each node a processor with a budget, and charges each task, message, part, handshake and write to etcd. It found that:
+
+- A zone that returned got no work, because suspended channels moved only to their own members, and an origin without spare time adds no members. They are now offered to any peer.
+  At four channels per step the returned origins got twice their share, since a node with a long queue learns its peers' loads late. It now offers 2%, and nothing while its delay exceeds 1 s.
+- A writer whose node had committed nothing for 2 s gave its encoders up, although it was only slow.
+- Two members that fell silent together, before the median had risen, caused a new generation for each channel. On real processes that made 168 takeovers, and 9 afterwards.
+- Suspended writers probed in one burst, which kept the delay too high for any resumption.
+
+Its limits were set from its own results. After a zone's loss a survivor can have twice its channels, so the CPU time that "returns" is three times the need without a fault. With 2.5 times,
+2 seeds of 100 had a last channel still resuming after 10 s. 150 seeds pass.
+
+## Wrong answers in the collapse
+
+**404 for live channels.** Three runs that recorded every viewer had 2,514, all for parts. Each name was looked up in the stores' files and in all other answers.
+None had been listed as media or served to anyone. Players had asked for the predicted next part, and the log had a gap or a shorter segment there. 56 of the 792 names
+were on two disks, but their writer had stopped before it committed them, and its successor discarded them. The answers were right.
+
+**Wrong content.** All 39 bodies were the init section that `prepareFirstGap` generates. Its name is the hash of its bytes, and it belongs to the gray pictures of a gap, so the checker
+was wrong. It now accepts that section, and reports a playlist that lists media with it. The real fault was that those channels had a new timeline at all: a takeover gave up a member that was only slow.
+
+## What remains
+
+- The marginal channels of a lasting shortage are suspended and resumed every few seconds.
+- Under a quota of a fifth to a third of the need, the most watched channels stall for 5 to 10 s, until the backlog has drained.
+- Only origins shed work. A relay or an edge without CPU time keeps its parents, but takes every channel.
+- An edge still counts handshakes as the cost of serving.
+- The first stop of a process [looks like a fault](bugs/hang-16-takeovers-at-the-onset-of-an-overload.md).
