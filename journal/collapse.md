@@ -80,11 +80,13 @@ had a fiftieth of their size. Old and new alternated, with a new seed each. A zo
 
 | Channels, server cores | 219071b | Now | Suspensions |
 |---|--:|--:|--:|
-| 1,000, 8 | 1.7, 26.2 and 39.3% | FINAL | FINALS |
+| 1,000, 8; six pairs | 0 to 39.3% | 95.1 to 96.9% | 0, and once 201 |
 | 1,000, 7 | 0%, also before the fault | 96.2% | 1,102 |
 | 700, 5 | 0% | 96.2% | 561 |
 | 1,200, 8 | 0% | 97.4%, in an invalid run | 1,264 |
 | 1,000, with 4 of 8 cores from 10 to 30 s and no other fault; deal reach from 20 to 30 s | 0% three times, and still 20 s later | 82.8, 96.0 and 96.6% | 956 to 1,343 |
+
+The 201 came within 2 s of the loss, from the rule that sheds after 250 ms. A node that is taking channels over now waits for 2 s, since its takeovers yield first.
 
 The last four rows shared the machine in pairs. Their load exceeds the cores, so channels were suspended: never one of the eight most popular, and most have no viewer.
 In the last row, all had resumed within 3 s of the cores' return. In the rows for 7 and 5 cores, a probed channel missed the target of 3 s after the zone's return, with 5.7 and 3.6 s.

@@ -109,8 +109,16 @@ func (n *Node) hasSpareCPU() bool {
 
 func (n *Node) isSaturated() bool {
 	s := &n.saturation
-	// A burst drains by itself within failureTimeout, unless it is so long that the channels have stopped already.
-	return s.delay >= saturatedDelay && n.readClock()-s.saturatedSince >= max(failureTimeout/(s.delay/saturatedDelay), pingInterval)
+	if s.delay < saturatedDelay {
+		return false
+	}
+	// A burst drains by itself within failureTimeout, unless it is so long that the channels have stopped already. That of a
+	// failover takes longer, and its takeovers yield first.
+	now, burstDuration := n.readClock(), max(failureTimeout/(s.delay/saturatedDelay), pingInterval)
+	if now-n.shedding.recoveredAt < ProgressTimeout {
+		burstDuration = ProgressTimeout
+	}
+	return now-s.saturatedSince >= burstDuration
 }
 
 // calculateAllowance returns the time by which a node's queue delay makes an answer late. The timeouts have room for busyDelay.

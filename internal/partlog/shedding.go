@@ -70,6 +70,8 @@ type shedding struct {
 	firstSuspendedAt time.Duration
 	// suspendedAt is the time of the last suspension, and suspensionDelay the queue delay then.
 	suspendedAt, suspensionDelay time.Duration
+	// recoveredAt is when the takeover of a running broadcast last asked for a slot.
+	recoveredAt time.Duration
 	// resumedShare grows while resumptions leave spare CPU time.
 	resumedShare float64
 	// takeoverCount is the number of takeovers that have a slot, and hasQueuedTakeovers reports that others, of running
@@ -83,6 +85,9 @@ func (t *takeover) takeSlot() bool {
 	n, s := t.node, &t.node.shedding
 	if t.slotAt != 0 || t.channel.writer != nil || t.cause == CauseHandover {
 		return true
+	}
+	if t.channel.state.HasWriter() {
+		s.recoveredAt = n.readClock()
 	}
 	if t.isQueued = s.hasQueuedTakeovers || !t.hasFreeSlot(); t.isQueued {
 		s.hasQueuedTakeovers = s.hasQueuedTakeovers || t.channel.state.HasWriter()
