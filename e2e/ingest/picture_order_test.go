@@ -129,9 +129,11 @@ func TestPicturesOfAnUploadWithPausesKeepTheirOrderAndTheirIntervals(t *testing.
 			t.Run(fmt.Sprint(encoder, " ", periodLength), func(t *testing.T) {
 				const motionLength, periodCount = 19, 14
 				movie := harness.PipeThroughFFmpeg(t, fmt.Sprintf(`-v error -f lavfi -i testsrc2=size=128x72:rate=30,select=lt(mod(n\,%d)\,%d) -f lavfi -i sine -t %f`+
-					" -fps_mode passthrough -c:a aac -c:v %s -max_interleave_delta 0 -movflags empty_moov+default_base_moof -frag_duration 200000 -f mp4 -",
+					" -fps_mode passthrough -c:a aac -c:v %s -max_interleave_delta 0 -f nut -",
 					periodLength, motionLength, float64(periodLength*periodCount)/30, encoder), nil)
-				format, fragments := readMovie(t, movie)
+				// Like a live upload, this muxer does not wait for the next picture.
+				format, fragments := readMovie(t, harness.PipeThroughFFmpeg(t,
+					"-v error -i - -c copy -max_interleave_delta 1 -movflags empty_moov+default_base_moof -frag_duration 200000 -f mp4 -", movie))
 				var subject classifier.Classifier
 				var arrivalTime int64
 				for _, frames := range fragments {

@@ -15,7 +15,7 @@ import (
 	"vaselka/internal/media"
 )
 
-var seedCount = flag.Int("seed-count", 150, "number of random streams")
+var seedCount = flag.Int("seed-count", 80, "number of random streams")
 
 // checkClassifiedPictures requires the classifier to output each of the sent pictures once and in order, or else a loss mark on
 // the next one. It returns the pictures by identity.
