@@ -21,3 +21,6 @@ Holding a reload until the next segment would exceed the deadline of 600 ms. Lis
 
 **Fix for video that passes through.** A segment of at least 0.95 s is listed as 1 s. Its last part takes the padding, and its last frame becomes a part of its own if that would exceed 200 ms, so segments and parts agree.
 Padding each part to 200 ms failed at 31.25 frames/s, and changed the parts of 24 frames/s. Shorter segments, as at a scene cut, can still be loaded twice.
+
+**Regression.** The padding first applied to any segment of 0.95 s. A broadcast that ended after 29 frames then listed a part of five frames as 200 ms, which the checker of
+`scenarios/faults/etcd-outage.yaml` reported as a missing frame. The padding is now shorter than a frame (`TestSegmentThatLacksAWholeFrameIsNotPadded`).

@@ -17,8 +17,8 @@ const (
 	maxRoundedExcess = 490 * media.Timescale / 1000
 	// After a segment of an unexpected length, the next irregularSegmentCount end only when their next frame is known.
 	irregularSegmentCount = 8
-	// A segment of at least minPaddedDuration is listed as a second. Chromium's own client loads a shorter one again if
-	// the next is late.
+	// A segment of at least minPaddedDuration is listed as a second, unless it lacks a whole frame. Chromium's own client loads
+	// a shorter one again if the next is late.
 	minPaddedDuration = media.Timescale * 95 / 100
 )
 
@@ -111,7 +111,7 @@ func (r cutRule) findCut(current segment, startTime int64, frames []media.Frame,
 		case endsSegment, !hasNext && isFinal, hasNext && r.startsSegment(current, &frames[index+1]),
 			hasNext && awaitsKeyframe && getEndTime(&frames[index+1])-current.startTime > r.maxSegmentDuration:
 			listedEnd := endTime
-			if endTime-current.startTime >= minPaddedDuration {
+			if length := endTime - current.startTime; length >= minPaddedDuration && media.Timescale-length < int64(frame.Duration)-alignmentTolerance {
 				listedEnd = max(endTime, current.startTime+media.Timescale)
 			}
 			if listedEnd > max(limit, endTime) && index > 0 {

@@ -73,7 +73,7 @@ func TestSegmentsStartWithKeyframesAtAnyFrameRate(t *testing.T) {
 }
 
 func TestSegmentsOfAlmostASecondAreListedAsOne(t *testing.T) {
-	for _, durations := range [][]int64{{2970}, {2880}, {2970, 3060, 2970, 2970, 2970, 3060, 3000}} {
+	for _, durations := range [][]int64{{2970}, {2920}, {2970, 3060, 2970, 2970, 2970, 3060, 3000}} {
 		describeFrame := func(index int, _ int64) (int64, bool) { return durations[index%len(durations)], index%30 == 0 }
 		for _, parts := range listSegments(t, media.TicksToDuration(30*durations[len(durations)-1]), describeFrame) {
 			require.GreaterOrEqual(t, measureListedDuration(parts), int64(media.Timescale), fmt.Sprint(durations, parts[0].Position))
@@ -81,5 +81,23 @@ func TestSegmentsOfAlmostASecondAreListedAsOne(t *testing.T) {
 				require.LessOrEqual(t, media.TicksToDuration(part.Duration), media.PartTarget)
 			}
 		}
+	}
+}
+
+func TestSegmentThatLacksAWholeFrameIsNotPadded(t *testing.T) {
+	for _, parts := range listSegments(t, time.Second, func(index int, _ int64) (int64, bool) { return 3000, index%29 == 0 }) {
+		require.EqualValues(t, 29*3000, measureListedDuration(parts))
+	}
+	for frameCount := 25; frameCount < 30; frameCount++ {
+		s := newSimulator(t, getDefaultSettings())
+		for range frameCount {
+			s.step()
+		}
+		s.packager.End(s.now)
+		var duration int64
+		for _, output := range append(s.outputs, s.packager.TakeOutputs()...) {
+			duration += output.Record.Duration
+		}
+		require.EqualValues(t, frameCount*3000, duration)
 	}
 }
