@@ -42,9 +42,24 @@ The pacer is pure, and works on times alone. Each frame names a picture, and the
 A frame takes the first picture from 0.9 durations before its time to 0.5 after it. With the nearest frame instead, a source whose phase lies on
 the boundary would repeat and decimate at every jitter. Always 30 frames/s would give every source of 25 a repeated picture in each six.
 
-## The cost of raw pictures in pipes
+## The cost of moving raw pictures
 
-Measurements follow.
+A phone's recording was sent to a whole cluster on four hardware threads of a busy machine, alternately with 219071b and for 5 to 8 s each. Cores are
+those of ffmpeg and the ingest nodes. The delay is the playlist's median source delay, less the assumed 300 ms.
+
+| Source | 219071b | Pipes of 64 KiB | **Socket pairs** |
+|---|---|---|---|
+| 720p with B-frames: cores | 1.22, 1.24, 1.34, 1.36, 1.40 | 1.48 | 1.35, 1.42, 1.46, 1.46, 1.47 |
+| The same: delay, ms | 84 to 85 | 51 | 44 to 65 |
+| The same: cores of the ingest nodes alone | 0.06 to 0.08 | 0.13 | 0.09 to 0.10 |
+| 1080p: cores | 2.82, 2.87, 2.88, 2.97 | 2.83, 2.94, 2.97 | 2.72, 2.92 |
+| The same: delay, ms | 150, 157, 910, 1,049 | 608, 903, 1,013 | 692, 879 |
+
+The design thus costs about 9% more CPU at 720p, and 30 ms less delay with B-frames. At 1080p the four threads were saturated, so those rows hide the cost. They do show that
+only 219071b ever kept up, which a machine with spare cores should check. The three processes have 236 MiB resident for 720p against 134, counting shared libraries in each.
+
+Pipes of 1 MiB took the node from 0.18 to 0.15 cores at 1080p, in one run, but 64 MiB of pipes for each user would be used up by some 25 channels. Setting the thresholds of `malloc`
+gained nothing, since there were no page faults. Aligned input for the encoder gained at most 2%. Shared memory is untried. A still now costs 30 encoded frames a second, which was not measured.
 
 All rungs share one encoder process. One for each rung would pipe and scale the full picture five times. A change of the ladder
 starts the next process ahead of time, and moves to it at a keyframe.

@@ -55,11 +55,9 @@ func (g *processGroup) startProcess(name, arguments string, outputCount int, mem
 	// Its own process group keeps it running while the node drains after Ctrl-C. The node's exit closes its input.
 	command.Stderr, command.SysProcAttr = diagnostics, &syscall.SysProcAttr{Setpgid: true}
 	for index := range 1 + outputCount {
-		ownEnd, childEnd, err := os.Pipe()
+		ownEnd, childEnd, err := openSocketPair()
 		if err != nil {
 			return nil, err
-		} else if index == 0 {
-			ownEnd, childEnd = childEnd, ownEnd
 		}
 		defer childEnd.Close()
 		context.AfterFunc(ctx, func() { _ = ownEnd.Close() })
@@ -85,6 +83,24 @@ func (g *processGroup) startProcess(name, arguments string, outputCount int, mem
 		}
 	})
 	return started, nil
+}
+
+// openSocketPair takes the place of a pipe, which would pass a raw picture in 50 steps that each wait for a core. Larger pipes
+// count against a limit for each user.
+func openSocketPair() (ownEnd, childEnd *os.File, _ error) {
+	const bufferSize = 4 << 20
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return nil, nil, os.NewSyscallError("socketpair", err)
+	}
+	for _, descriptor := range descriptors {
+		syscall.CloseOnExec(descriptor)
+		_ = syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_SNDBUF, bufferSize) // The system's maximum applies.
+	}
+	_ = syscall.SetNonblock(descriptors[0], true) // The descriptor is valid.
+	return os.NewFile(uintptr(descriptors[0]), "ffmpeg"), os.NewFile(uintptr(descriptors[1]), "ffmpeg"), nil
 }
 
 func (p *process) closeInput() {
