@@ -54,9 +54,12 @@ those of ffmpeg and the ingest nodes. The delay is the playlist's median source 
 | The same: cores of the ingest nodes alone | 0.06 to 0.08 | 0.13 | 0.09 to 0.10 |
 | 1080p: cores | 2.82, 2.87, 2.88, 2.97 | 2.83, 2.94, 2.97 | 2.72, 2.92 |
 | The same: delay, ms | 150, 157, 910, 1,049 | 608, 903, 1,013 | 692, 879 |
+| 1080p test pattern with B-frames: cores | 1.35, 1.38, 1.42 | | 1.50, 1.64, 1.66 |
+| The same: delay, ms | 120 to 122 | | 10 to 19 |
 
-The design thus costs about 9% more CPU at 720p, and 30 ms less delay with B-frames. At 1080p the four threads were saturated, so those rows hide the cost. They do show that
-only 219071b ever kept up, which a machine with spare cores should check. The three processes have 236 MiB resident for 720p against 134, counting shared libraries in each.
+The design thus costs about 9% more CPU at 720p, and 16% more for a 1080p picture that is cheap to encode. With B-frames it has 30 to 100 ms less median delay, and about the same maximum. The 1080p recording
+saturated the four threads, so its rows hide the cost, but only 219071b ever kept up with it. One further pair of runs at 720p had 1.39 cores against the new 1.29, and
+bitrates and PSNR that agreed within 0.1%. The three processes have 236 MiB resident for 720p against 134, counting shared libraries in each.
 
 Pipes of 1 MiB took the node from 0.18 to 0.15 cores at 1080p, in one run, but 64 MiB of pipes for each user would be used up by some 25 channels. Setting the thresholds of `malloc`
 gained nothing, since there were no page faults. Aligned input for the encoder gained at most 2%. Shared memory is untried. A still now costs 30 encoded frames a second, which was not measured.
