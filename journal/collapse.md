@@ -87,6 +87,8 @@ had a fiftieth of their size. Old and new alternated, with a new seed each. A zo
 | 1,000, with 4 of 8 cores from 10 to 30 s and no other fault; deal reach from 20 to 30 s | 0% three times, and still 20 s later | 82.8, 96.0 and 96.6% | 956 to 1,343 |
 
 The 201 came within 2 s of the loss, from the rule that sheds after 250 ms. A node that is taking channels over now waits for 2 s, since its takeovers yield first.
+Three more pairs compared that change alone: 96.4 to 97.4% before and 94.4 to 95.9% after, each within 0.9 points of its seed's ceiling for the whole run. After it, nothing was suspended.
+One run before it suspended 125 channels when the zone returned and its nodes started on the same cores. The change does not cover that case, and the other rows were not run again.
 
 The last four rows shared the machine in pairs. Their load exceeds the cores, so channels were suspended: never one of the eight most popular, and most have no viewer.
 In the last row, all had resumed within 3 s of the cores' return. In the rows for 7 and 5 cores, a probed channel missed the target of 3 s after the zone's return, with 5.7 and 3.6 s.
