@@ -11,20 +11,24 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Peak load](peak-load.md) | What did each large run break? |
 | Ingest | [Encoder adapters](encoder-adapters.md) | How do RTMP and fragmented MP4 become frames? |
 | | [Normalizer](normalizer.md) | What happens to pauses, jumps and changes of format? |
+| | [Classifier](classifier.md) | Who decides what is a frame, a pause or a loss? |
 | | [Capture time](capture-time.md) | When was a frame captured, if it arrives late? |
 | | [Ingest isolation](ingest-isolation.md) | When does an ingest node release its hosts? |
 | | [SRT receiver](srt-receiver.md) | When is a packet delivered, and what does a viewer see when the uplink is too slow? |
 | | [WHIP](whip.md) | How does a browser's stream enter, and how does it reconnect? |
 | | [WHIP bitrate](whip-bitrate.md) | Who chooses a browser host's bitrate and resolution? |
 | | [Transcoder](transcoder.md) | How does one rendition become a ladder that survives crashes and overload? |
+| | [Pacer](pacer.md) | Why does the transcoder hold decoded pictures? |
 | | [Ingest failover](ingest-failover.md) | How does an encoder follow its writer? |
 | | [Part boundaries](part-boundaries.md) | Where do parts and segments end? |
 | | [Loss marking](loss-marking.md) | When is media lost, and how are frames dated? |
 | Storage | [Replication](replication.md) | Why generations and seals, and not Raft? |
 | | [Store format](store-format.md) | How are records laid out on disk? |
+| | [Numbered fields](numbered-fields.md) | How do headers and messages gain fields? |
 | | [Data path](origin-data-path.md) | Where do a commit's time and an origin's CPU go? |
 | | [Placement](placement.md) | Who chooses a channel's stores? |
 | | [Fencing](fencing.md) | How soon may a writer be replaced, and how do numbers keep rising? |
+| | [Collapse](collapse.md) | Why did an overload sustain itself, and what is shed first? |
 | Delivery | [Fan-out tree](fanout-tree.md) | How does an edge find its parent, and know that it is current? |
 | | [Retention](retention.md) | When do a name's 16 s start? |
 | | [Routing](routing.md) | Which edges serve a channel? |
@@ -49,10 +53,12 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Health](health.md) | How are failed nodes and viewers without a picture found? |
 | | [Scale](control-plane-scale.md) | What do 1,000 nodes cost? |
 | | [etcd election](etcd-election.md) | Why does a killed leader cost 50 ms? |
+| | [etcd witnesses](etcd-witnesses.md) | Why can old etcd data neither vote nor answer? |
 | | [Zone loss](zone-loss.md) | Who must learn of a takeover, and what waits after many at once? |
 | | [Confirmed changes](confirmed-changes.md) | Why does nothing that was revoked, sold out or ended come back? |
 | | [Access fails closed](access-fails-closed.md) | Why does no node serve a private channel without a token, whatever its settings and its view of etcd? |
 | | [Ended window](ended-window.md) | How does an ended broadcast stay retrievable for its whole window? |
+| | [End order](end-order.md) | Does a connection belong to a broadcast that has ended? |
 | | [Deals](deals.md) | Where does a running deal live? |
 | | [Webhooks](webhooks.md) | How does an event survive the failure of its sender? |
 | | [Event outbox](event-outbox.md) | Who owns a broadcast's phase and its events? |
@@ -61,6 +67,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Deal reach](player-deal-reach.md) | Where do missed frames come from? |
 | | [Crowds](player-crowd.md) | How do thousands of players share one link? |
 | | [Server delay](player-server-delay.md) | How does a player tell a late edge from a congested link? |
+| | [Upstream delay](player-upstream-delay.md) | How does a player learn the delay from the writer to its edge? |
 | | [Stock players](stock-players.md) | What do other players need during an absence or a drain? |
 | | [Switching](player-switching.md) | Which parameters matter, and should edges steer a crowd? |
 | | [Source delay](player-source-delay.md) | How much margin does the deadline need? |
@@ -71,6 +78,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Port](player-port.md) | How do two players stay identical? |
 | | [Baselines](player-baselines.md) | How are other players compared fairly? |
 | | [Watch page](watch-page.md) | How does hls.js leave a failed edge? |
+| | [Page state](page-state.md) | How do the pages show only confirmed state? |
 | | [Browser player](browser-player.md) | How do real viewers get the Go player's decisions? |
 | | [First visit](first-visit.md) | What does a shopper with an empty cache lose, and where? |
 | | [Media element](media-element.md) | How is a `<video>` moved when seeks and changes of rate stop its picture? |
@@ -84,6 +92,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Packet shaper](packet-shaper.md) | How is the kernel's TCP shaped? |
 | | [History checker](history-checker.md) | How are the promises checked from outside? |
 | Verification | [Fault testing](fault-testing.md) | How are faults injected, and what did they find? |
+| | [Merge gate](merge-gate.md) | Which tests decide a merge, and how do they share a machine? |
 | | [Uplink scenarios](uplink-scenarios.md) | Why did the scenarios miss false dates and undone changes? |
 | | [Independent check](independent-check.md) | What did a check that started from the documents find? |
 | | [Rolling upgrade](rolling-upgrade.md) | How do origins of two versions share a channel? |
