@@ -45,6 +45,7 @@ measures arrivals.
   in 6 of 6 channels. Only a group whose last picture follows the pause is passed on now.
 - **Catching up after a provisional pause.** A transcoded upload lost 6 pictures of a still of 0.86 s to its constant frame rate. A lookahead's pictures now keep their pace, and the
   still that follows them absorbs the delay.
+- **Correcting ffmpeg's moved picture only in groups that were withheld whole.** An independent test found that a still of 2 s then lost it, as a late B-frame. The tests' pauses had lasted at most 0.7 s.
 
 ## Ladders
 

@@ -125,7 +125,7 @@ func TestDisconnectionWithinAGroupOmitsNoPictureBeforeTheLast(t *testing.T) {
 func TestPicturesOfAnUploadWithPausesKeepTheirOrderAndTheirIntervals(t *testing.T) {
 	t.Parallel()
 	for _, encoder := range []string{"libx264 -b_strategy 0", "libx264", "libx265 -preset ultrafast -x265-params log-level=0:pools=1:keyint=45"} {
-		for _, periodLength := range []int{23, 29, 40} {
+		for _, periodLength := range []int{23, 29, 40, 80} {
 			t.Run(fmt.Sprint(encoder, " ", periodLength), func(t *testing.T) {
 				const motionLength, periodCount = 19, 14
 				movie := harness.PipeThroughFFmpeg(t, fmt.Sprintf(`-v error -f lavfi -i testsrc2=size=128x72:rate=30,select=lt(mod(n\,%d)\,%d) -f lavfi -i sine -t %f`+

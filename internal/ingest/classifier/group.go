@@ -173,8 +173,7 @@ func (c *Classifier) outputPictures(t *videoTrack, group []picture, isClosed, is
 		sorted[index] = &group[index]
 	}
 	slices.SortStableFunc(sorted, func(a, b *picture) int { return cmp.Compare(a.order.Count, b.order.Count) })
-	if t.outputCount == 0 {
-		c.correctFragmentTimes(t, sorted)
+	if c.correctFragmentTimes(t, sorted); t.outputCount == 0 {
 		if c.revokePause(t, sorted[0]) {
 			return true
 		} else if !c.mapGroup(t, sorted, isFinal) {
@@ -201,9 +200,13 @@ func (c *Classifier) outputPictures(t *videoTrack, group []picture, isClosed, is
 // correctFragmentTimes undoes what ffmpeg's MP4 muxer does after a pause: it moves a fragment's first picture to the start of that
 // pause, and adds the pause to its duration. That shows where the picture precedes an earlier one, or a pause that was output.
 func (c *Classifier) correctFragmentTimes(t *videoTrack, sorted []*picture) {
-	previousTime := max(t.latestTime, t.pauseTime-MaxOverlap) - t.shift
+	previousTime := t.latestTime - t.shift
+	if t.outputCount > 0 {
+		previousTime = t.groupStartTime - t.shift
+	}
 	for index, moved := range sorted {
-		if excess := int64(moved.Duration) - t.frameInterval; t.hasStarted && moved.isAdvancing && excess > 0 && moved.hostTime <= previousTime+millisecond &&
+		previousTime = max(previousTime, t.pauseTime-MaxOverlap-t.shift)
+		if excess := int64(moved.Duration) - t.frameInterval; t.hasStarted && moved.Data != nil && moved.isAdvancing && excess > 0 && moved.hostTime <= previousTime+millisecond &&
 			moved.hostTime+excess > previousTime && moved.DecodeTime+excess+t.shift <= c.calculateLiveEdge()+maxVideoLead {
 			moved.DecodeTime, moved.Duration, moved.hostTime = moved.DecodeTime+excess, uint32(t.frameInterval), moved.hostTime+excess
 			if index+1 < len(sorted) && sorted[index+1].hostTime > previousTime {
