@@ -298,6 +298,7 @@ components:
         bitrate: { type: integer, description: bit/s }
         codecs: { type: string }
         frame_rate: { type: number }
+        has_captions: { type: boolean }
     TreeNode:
       type: object
       description: Zero and false values are left out.

@@ -122,6 +122,7 @@ func (r *Rung) VisitFields(f *codec.Fields) {
 	if codec.Bounded(f, 6, &scaledFrameRate, math.MaxInt32); f.IsDecoding() {
 		r.FrameRate = float64(scaledFrameRate) / frameRateScale
 	}
+	f.Bool(7, &r.HasCaptions)
 }
 
 func (p *RungPart) visitFields(f *codec.Fields) {

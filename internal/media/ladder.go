@@ -15,6 +15,8 @@ type Rung struct {
 	Codecs string `json:"codecs"`
 	// FrameRate is the highest sustained number of frames per second, or 0 if it is unknown. The native protocol omits it.
 	FrameRate float64 `json:"frame_rate,omitempty"`
+	// HasCaptions reports that the broadcast's video has had CEA-608 captions. The packager sets it.
+	HasCaptions bool `json:"has_captions,omitempty"`
 }
 
 // Ladder lists a channel's rungs in ascending order of bitrate.

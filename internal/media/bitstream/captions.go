@@ -2,6 +2,7 @@ package bitstream
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -41,6 +42,28 @@ func AppendCaptions(triplets []byte, codec media.VideoCodec, unit []byte) []byte
 		}
 	}
 	return triplets
+}
+
+// HasPrimaryCaptions reports whether an H.264 access unit with length prefixes has CEA-608 data of the first field other than
+// padding. It reads nothing from the first slice on, and allocates only for SEI.
+func HasPrimaryCaptions(picture []byte) bool {
+	const typeMask, characterMask = 0x03, 0x7f
+	for len(picture) > avc.LengthSize {
+		size, remaining := binary.BigEndian.Uint32(picture), picture[avc.LengthSize:]
+		if size == 0 || uint64(size) > uint64(len(remaining)) {
+			return false
+		}
+		if unitType := avc.UnitType(remaining); unitType == h264.NALUTypeNonIDR || unitType == h264.NALUTypeIDR {
+			return false
+		}
+		for triplet := range slices.Chunk(AppendCaptions(nil, media.VideoH264, remaining[:size]), CaptionTripletSize) {
+			if triplet[0]&typeMask == 0 && (triplet[1]|triplet[2])&characterMask != 0 {
+				return true
+			}
+		}
+		picture = remaining[size:]
+	}
+	return false
 }
 
 // InsertCaptions returns an H.264 access unit with triplets, of at most MaxCaptionSize, before its first slice.

@@ -40,6 +40,7 @@ func FuzzCaptions(f *testing.F) {
 		if len(unit) == 0 {
 			return
 		}
+		require.True(t, !HasPrimaryCaptions(unit) || bytes.Contains(unit, []byte("GA94")))
 		triplets, slice := AppendCaptions(nil, media.VideoH264, unit), []byte{0x65, 0x88}
 		units := avc.SplitUnits(InsertCaptions(avc.AppendUnits(nil, slice), triplets), avc.LengthSize)
 		require.Equal(t, slice, units[1])

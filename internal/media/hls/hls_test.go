@@ -184,6 +184,19 @@ func TestMultivariantPlaylistSurvivesARoundTrip(t *testing.T) {
 	assert.Equal(t, "https://b.example/live/x/240p.m3u8", parsed.Variants[2].URI)
 }
 
+func TestCaptionsOfAnyRungAreDeclaredForAllVariants(t *testing.T) {
+	built := hls.BuildMultivariantPlaylist(mediatest.Ladder, "https://a.example/live/x/")
+	require.NotContains(t, string(built.Render()), "CLOSED-CAPTIONS")
+	built.Variants[1].Rung.HasCaptions = true
+	var parsed playlist.Multivariant
+	require.NoError(t, parsed.Unmarshal(built.Render()))
+	require.Len(t, parsed.Renditions, 1)
+	require.Equal(t, new("CC1"), parsed.Renditions[0].InStreamID)
+	for _, variant := range parsed.Variants {
+		require.Equal(t, parsed.Renditions[0].GroupID, variant.ClosedCaptions)
+	}
+}
+
 func TestParseErrorsNameTheLineAndValue(t *testing.T) {
 	for text, expected := range map[string]string{
 		"<html>":                              `playlist line 1: expected #EXTM3U, found "<html>"`,

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -154,12 +155,20 @@ func (p *MultivariantPlaylist) Render() []byte {
 	if p.SteeringURI != "" {
 		text = appendStrings(text, `#EXT-X-CONTENT-STEERING:SERVER-URI="`, p.SteeringURI, `",PATHWAY-ID="`, p.Variants[0].PathwayID, "\"\n")
 	}
+	// RFC 8216 section 4.3.4.2 warns against captions that only some variants have.
+	hasCaptions := slices.ContainsFunc(p.Variants, func(variant Variant) bool { return variant.Rung.HasCaptions })
+	if hasCaptions {
+		text = append(text, `#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="captions",NAME="Captions",INSTREAM-ID="CC1",AUTOSELECT=YES`+"\n"...)
+	}
 	for _, variant := range p.Variants {
 		rung := variant.Rung
 		text = fmt.Appendf(text, `#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,RESOLUTION=%dx%d,CODECS="%s"`,
 			rung.Bitrate*peakBitratePercent/100, rung.Bitrate, rung.Width, rung.Height, rung.Codecs)
 		if rung.FrameRate > 0 {
 			text = strconv.AppendFloat(append(text, ",FRAME-RATE="...), rung.FrameRate, 'f', 3, 64)
+		}
+		if hasCaptions {
+			text = append(text, `,CLOSED-CAPTIONS="captions"`...)
 		}
 		if variant.PathwayID != "" {
 			text = appendStrings(text, `,PATHWAY-ID="`, variant.PathwayID, `",STABLE-VARIANT-ID="`, rung.Name, `"`)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"vaselka/internal/media"
+	"vaselka/internal/media/bitstream"
 	"vaselka/internal/media/fmp4"
 )
 
@@ -57,8 +58,9 @@ func buildLadder(previous, tracks media.Ladder) (ladder media.Ladder, renditions
 		}
 		names[nearest] = append(names[nearest], rung.Name)
 	}
+	hasCaptions := slices.ContainsFunc(previous, func(rung media.Rung) bool { return rung.HasCaptions })
 	for index, rung := range tracks {
-		if names[index] == nil {
+		if rung.HasCaptions = hasCaptions; names[index] == nil {
 			names[index] = []string{rung.Name}
 		}
 		for _, rung.Name = range names[index] {
@@ -122,7 +124,7 @@ func (s *session) measureSegment(duration int64) {
 	}
 }
 
-// measurePart adds a part to the segment of a rung. The first one gives the rung its frame rate.
+// measurePart adds a part to the segment of a rung. The first one gives the rung its frame rate, and any can show captions.
 func (s *session) measurePart(rungIndex int, fragment *fmp4.Fragment) {
 	measured, frames := &s.renditions[rungIndex], fragment.Video
 	measured.segmentSize += fragment.DataSize()
@@ -130,6 +132,12 @@ func (s *session) measurePart(rungIndex int, fragment *fmp4.Fragment) {
 	duration := getEndTime(&frames[len(frames)-1]) - frames[0].DecodeTime
 	if rung := &s.ladder[rungIndex]; rung.FrameRate == 0 && duration >= int64(partTarget)/2 {
 		s.updateRung(rungIndex, rung.Bitrate, computeFrameRate(len(frames), duration))
+	}
+	if !s.ladder[rungIndex].HasCaptions && slices.ContainsFunc(frames, func(frame media.Frame) bool { return bitstream.HasPrimaryCaptions(frame.Data) }) {
+		s.ladder = slices.Clone(s.ladder) // Headers share the old one.
+		for index := range s.ladder {
+			s.ladder[index].HasCaptions = true
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
+	"vaselka/internal/media/bitstream"
 	"vaselka/internal/origin/packager"
 )
 
@@ -48,6 +49,29 @@ func TestRungNamesLastForTheBroadcast(t *testing.T) {
 		}
 		require.Equal(t, step.expected, actual)
 		require.Equal(t, 1, record.Part)
+	}
+}
+
+func TestCaptionsAreDeclaredFromTheFirstCharacterForTheRestOfTheBroadcast(t *testing.T) {
+	p, err := packager.New(packager.Config{}, epoch)
+	require.NoError(t, err)
+	session := encoder.NewSession("test", 1, epoch)
+	format := session.Format()
+	format.Video = format.Video[:1]
+	for index, step := range []struct {
+		triplets   string
+		isDeclared bool
+	}{{"", false}, {"\xfc\x80\x80\xfd\x94\x20", false}, {"\xfc\x94\x20", true}, {"", true}} {
+		require.NoError(t, p.StartSession(uint64(index+1), format, epoch))
+		for entry := range 12 {
+			frame := session.BuildFrame(0, entry)
+			if entry == 3 && step.triplets != "" {
+				frame.Data = bitstream.InsertCaptions(frame.Data, []byte(step.triplets))
+			}
+			require.NoError(t, p.AddFrame(uint64(entry), &frame, 0, epoch))
+		}
+		outputs := p.TakeOutputs()
+		require.Equal(t, step.isDeclared, outputs[len(outputs)-1].Record.Ladder[0].HasCaptions, "session %d", index)
 	}
 }
 
