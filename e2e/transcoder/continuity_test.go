@@ -73,6 +73,10 @@ func TestUndecodablePicturesAreAMarkedLossOfTheHost(t *testing.T) {
 		"omitted keyframe":  slices.Delete(encodeCounter(t, 30, 3, x264Options+" -qp 10 -g 30"), 30, 31),
 		"omitted reference": slices.Delete(encodeCounter(t, 30, 3, x264Options+" -qp 10 -g 30"), 40, 41),
 		"rejected slices":   rejected,
+
+		"omitted H.265 keyframe":                 slices.Delete(encodeCounter(t, 30, 3, x265Options+":keyint=30:bframes=0:open-gop=0"), 30, 31),
+		"omitted H.265 reference":                slices.Delete(encodeCounter(t, 30, 3, x265Options+":keyint=30:bframes=0:open-gop=0"), 40, 41),
+		"omitted H.265 reference in an open GOP": slices.Delete(encodeCounter(t, 30, 3, x265Options+":keyint=30:b-adapt=0:bframes=3"), 35, 36),
 	} {
 		runWithEachFFmpeg(t, name, func(t *testing.T, executable string) {
 			outputs := transcodeWithOptions(t, transcodingOptions{executable: executable, maxOmittedDuration: media.Timescale}, input)
@@ -80,6 +84,18 @@ func TestUndecodablePicturesAreAMarkedLossOfTheHost(t *testing.T) {
 			require.Greater(t, outputs.maxStatus.UndecodableShare, 0.1)
 			require.Zero(t, outputs.maxStatus.DroppedShare)
 			require.Zero(t, outputs.restartCount)
+		})
+	}
+}
+
+func TestIntactH265LacksNoReference(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{":keyint=20:b-adapt=0:bframes=7:rc-lookahead=8:ref=5", ":keyint=-1:temporal-layers=1:log2-max-poc-lsb=5", ":keyint=30:open-gop=0:radl=2:min-keyint=30"} {
+		input := encodeCounter(t, 30, 4, x265Options+options)
+		runWithEachFFmpeg(t, options, func(t *testing.T, executable string) {
+			outputs := transcodeWithOptions(t, transcodingOptions{executable: executable}, input)
+			require.Zero(t, countMarkedLosses(t, outputs))
+			require.Equal(t, 119, slices.Max(outputs.decodeCounter(t)))
 		})
 	}
 }

@@ -44,6 +44,8 @@ type grouping struct {
 // orderPicture gives a picture its order count, and reports whether it can still be presented in order.
 func (c *Classifier) orderPicture(t *videoTrack, added *picture) (isInOrder bool) {
 	order := &added.order
+	// Most encoders that allow leading pictures send none. Those that do present the keyframe later after its decode time.
+	added.expectsLeadingPictures = order.AllowsLeadingPictures && t.isDecodable && t.hasReordering && int64(added.CompositionOffset) > t.reorderDelay+t.frameInterval/2
 	if added.IsKeyframe {
 		t.keyframeOffset = added.CompositionOffset
 	}
@@ -96,7 +98,7 @@ func (t *videoTrack) countMissing(group []picture) (count int64, isKnown bool) {
 	case first.isSequential:
 		return 0, true
 	case first.order.IsReset:
-		return 0, !t.isIrregular
+		return 0, !t.isIrregular && !first.expectsLeadingPictures
 	case t.countStep == 0 || first.order.Kind != bitstream.OrderCounted:
 		return 0, false
 	default:

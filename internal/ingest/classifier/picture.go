@@ -25,6 +25,8 @@ type picture struct {
 	hostTime, presentationTime int64
 	// isSequential reports that no later picture is expected to be presented before it.
 	isSequential bool
+	// expectsLeadingPictures reports a picture that resets the order counts, and whose times leave room for B-frames before it.
+	expectsLeadingPictures bool
 	// isAdvancing reports a decode time above that of the previous picture.
 	isAdvancing bool
 	// isEarly reports that the picture has waited for its time, so that its arrival says nothing about the host's clock.

@@ -50,6 +50,9 @@ type pictureAssembler struct {
 	// These describe an H.264 stream.
 	sets       avc.ParameterSets
 	references avc.ReferenceCounter
+	// These describe an H.265 stream. hasLoss reports a loss or a missing reference since its newest keyframe.
+	hevcReferences bitstream.HEVCReferenceTracker
+	hasLoss        bool
 }
 
 // assemble returns a picture without IDs and times. Its source is nil before the first keyframe with parameter sets.
@@ -87,6 +90,12 @@ func (a *pictureAssembler) assembleUnits(declared *media.VideoTrack, frame *medi
 				assembled.isReference, assembled.lacksReference = slice.IsReference(), !a.references.AddPicture(&slice) && !frame.FollowsLoss
 			}
 			hasSlice, isIDR = true, kind == bitstream.UnitKeyframeSlice
+		case !hasSlice:
+			if hasSlice, a.hasLoss = true, a.hasLoss || frame.FollowsLoss; a.hasLoss {
+				a.hevcReferences.Reset()
+			}
+			assembled.lacksReference = !a.hevcReferences.AddPicture(unit)
+			a.hasLoss = a.hasLoss || assembled.lacksReference
 		}
 		data = append(append(data, startCode...), unit...)
 	}
@@ -96,8 +105,8 @@ func (a *pictureAssembler) assembleUnits(declared *media.VideoTrack, frame *medi
 		}
 		a.source, assembled.needsReset = describeSource(a.declaredFormat, declared, units), codec == media.VideoH264 && !isIDR && !a.declaredFormat.ForbidsReordering
 		assembled.isKeyframe, assembled.recoveryCount, assembled.data = true, findRecoveryCount(codec, units), slices.Concat(a.parameterSets, data)
-		if frame.FollowsLoss && codec == media.VideoH265 {
-			assembled.data = slices.Concat([]byte(startCode+hevcEndOfSequence), assembled.data)
+		if a.hasLoss {
+			assembled.data, a.hasLoss = slices.Concat([]byte(startCode+hevcEndOfSequence), assembled.data), false
 		}
 	}
 }
@@ -111,6 +120,7 @@ func (a *pictureAssembler) addParameterSet(codec media.VideoCodec, unit []byte) 
 		a.declaredFormat = sourceFormat{PictureFormat: format, Codec: codec, ForbidsReordering: codec == media.VideoH264 && bitstream.ForbidsReordering(unit)}
 	}
 	if codec == media.VideoH265 {
+		a.hevcReferences.AddParameterSet(unit)
 		unit = bitstream.RemoveHEVCReordering(unit)
 	} else {
 		_ = a.sets.Add(unit) // The decoder rejects the pictures of a malformed one.

@@ -1,8 +1,6 @@
 package bitstream
 
 import (
-	"github.com/bluenviron/mediacommon/v2/pkg/bits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 
 	"vaselka/internal/media"
@@ -27,15 +25,16 @@ type Order struct {
 	// Count is the picture order count without wraps. It starts again at a picture with IsReset.
 	Count   int64
 	IsReset bool
+	// AllowsLeadingPictures reports an H.265 IDR picture that pictures with lower counts may follow.
+	AllowsLeadingPictures bool
 	// IsField reports an H.264 field that is coded as a picture of its own.
 	IsField bool
 }
 
 // OrderReader reads the picture order counts of one stream. The zero value is ready for use.
 type OrderReader struct {
-	sets    avc.ParameterSets
-	hevcSPS h265.SPS
-	hevcPPS h265.PPS
+	sets     avc.ParameterSets
+	hevcSets hevcParameterSets
 	// referenceCount is that of the picture against which the next count is unwrapped.
 	referenceCount int64
 }
@@ -61,13 +60,10 @@ func (r *OrderReader) ReadOrder(codec media.VideoCodec, units [][]byte) Order {
 
 // addParameterSet ignores a malformed set, whose pictures then have OrderUnknown.
 func (r *OrderReader) addParameterSet(codec media.VideoCodec, unit []byte) {
-	switch {
-	case codec != media.VideoH265:
+	if codec == media.VideoH265 {
+		r.hevcSets.addSet(unit)
+	} else {
 		_ = r.sets.Add(unit)
-	case readHEVCUnitType(unit) == h265.NALUType_PPS_NUT:
-		_ = r.hevcPPS.Unmarshal(unit)
-	case readHEVCUnitType(unit) == h265.NALUType_SPS_NUT && r.hevcSPS.Unmarshal(unit) != nil:
-		r.hevcSPS = h265.SPS{}
 	}
 }
 
@@ -86,41 +82,25 @@ func (r *OrderReader) readAVCOrder(unit []byte) Order {
 	return order
 }
 
-// readHEVCOrder reads a slice header up to slice_pic_order_cnt_lsb (ITU-T H.265 section 7.3.6.1).
 func (r *OrderReader) readHEVCOrder(unit []byte) Order {
-	const maxHeaderSize, maxCountExponent, temporalIDMask = 32, 12, 7
-	sps, unitType := &r.hevcSPS, readHEVCUnitType(unit)
+	const temporalIDMask = 7
+	sps, unitType := &r.hevcSets.sps, readHEVCUnitType(unit)
 	order := Order{Kind: OrderCounted, IsReset: unitType >= h265.NALUType_BLA_W_LP && unitType < h265.NALUType_CRA_NUT}
+	header := r.hevcSets.readSliceHeader(unit)
 	switch {
-	case len(sps.MaxNumReorderPics) == 0 || sps.Log2MaxPicOrderCntLsbMinus4 > maxCountExponent || !startsPicture(media.VideoH265, unit):
+	case header == nil:
 		return Order{}
 	case sps.MaxNumReorderPics[len(sps.MaxNumReorderPics)-1] == 0:
 		return Order{Kind: OrderSequential}
-	case unitType == h265.NALUType_IDR_W_RADL || unitType == h265.NALUType_IDR_N_LP:
-		r.referenceCount = 0
+	case header.isIDR:
+		r.referenceCount, order.AllowsLeadingPictures = 0, unitType == h265.NALUType_IDR_W_RADL
 		return order
-	}
-	data, position := h264.EmulationPreventionRemove(unit[2:min(len(unit), maxHeaderSize)]), 1
-	if unitType >= h265.NALUType_BLA_W_LP {
-		position++ // no_output_of_prior_pics_flag
-	}
-	_, setError := bits.ReadGolombUnsigned(data, &position) // slice_pic_parameter_set_id
-	position += int(r.hevcPPS.NumExtraSliceHeaderBits)
-	_, typeError := bits.ReadGolombUnsigned(data, &position) // slice_type
-	if r.hevcPPS.OutputFlagPresentFlag {
-		position++
-	}
-	if sps.SeparateColourPlaneFlag {
-		position += 2
-	}
-	bitCount := int(sps.Log2MaxPicOrderCntLsbMinus4) + 4
-	lowBits, err := bits.ReadBits(data, &position, bitCount)
-	if setError != nil || typeError != nil || err != nil {
+	case header.hasFailed:
 		return Order{}
 	}
 	// Section 8.3.1 unwraps against the newest picture of the lowest layer that is a reference, and is no leading picture.
 	isReference := unitType >= h265.NALUType_BLA_W_LP || unitType%2 == 1 && unitType < h265.NALUType_RADL_N
-	order.Count = r.unwrapCount(int64(lowBits), bitCount, isReference && unit[1]&temporalIDMask == 1)
+	order.Count = r.unwrapCount(int64(header.orderCount), header.orderBitCount, isReference && unit[1]&temporalIDMask == 1)
 	return order
 }
 
