@@ -36,6 +36,10 @@ The figures are medians of 50 samples after 35 s, in one run each on three share
 | 219071b | 2.84 s | 2.99 s |
 | With the field | 2.83 s | 2.80 s |
 
+`vaselka play` had median latencies of 2.78 to 2.96 s in three runs, and 2.99 to 3.24 s in eight without the field or without its use. `simulate` gives the same
+figures as 219071b on 18 generated traces. On that link, either player stayed on the lowest rung with the servers of this change and with
+those just before it, but mostly played 700 to 1,400 kbit/s with the servers of 219071b. That is not explained.
+
 The buffer is 175 ms shorter, so the selector asks for more spare capacity, as it does for a longer source delay. The load generator's
 stream-level model decodes no header of a playlist, and so still ignores the delay. `vaselka play` and the packet-level shaper count it.
 

@@ -12,24 +12,20 @@ import { buildSync } from "esbuild";
 const moduleNames = ["player", "publisher"];
 const pageNames = ["watch", "host"];
 
-/**
- * @param {string} entryPoint
- * @param {"esm" | "iife"} format
- */
-function bundleSource(entryPoint, format = "esm") {
-  return buildSync({ entryPoints: [entryPoint], bundle: true, minify: true, format, target: "es2022", write: false }).outputFiles[0].text;
+/** @param {string} entryPoint */
+function bundleSource(entryPoint) {
+  return buildSync({ entryPoints: [entryPoint], bundle: true, minify: true, format: "esm", target: "es2022", write: false }).outputFiles[0].text;
 }
 
 /**
- * A page holds its script and its style, so that a first visit needs one request. The script is no module, so it runs
- * before the browser parses the element after it, which tells of its failure.
+ * A page holds its script and its style, so that a first visit needs one request.
  * @param {string} name
  */
 function renderPage(name) {
   const path = `${name}/${name}`;
   /** @type {Record<string, string>} */
   const values = {
-    icon: encodeURIComponent(readFileSync("assets/icon.svg", "utf8")), style: bundleSource(`${path}.css`), script: bundleSource(`${path}.ts`, "iife"),
+    icon: encodeURIComponent(readFileSync("assets/icon.svg", "utf8")), style: bundleSource(`${path}.css`), script: bundleSource(`${path}.ts`),
   };
   return readFileSync(`${path}.html`, "utf8").replace(/{{(\w+)}}/g, (_, key) => values[key]);
 }

@@ -40,7 +40,7 @@ func newPageAsset(name string) Asset {
 	page, _ := builtFiles.ReadFile("built/" + name + ".html") // The file is embedded, and a test reads it.
 	// Only the page's own script may run, so text from a cue never can. Edges may be on any host.
 	policy := fmt.Sprintf("default-src 'none'; script-src %s; style-src %s; img-src * data:; connect-src *; media-src * blob:; base-uri 'none'",
-		hashElement(page, "<script>", "</script>"), hashElement(page, "<style>", "</style>"))
+		hashElement(page, `<script type="module">`, "</script>"), hashElement(page, "<style>", "</style>"))
 	return newAsset("/"+name+"/", page, [][2]string{
 		{"Content-Type", "text/html; charset=utf-8"},
 		{"Cache-Control", "max-age=300"},

@@ -68,6 +68,7 @@ func testSlowFirstVisit(f *pageFixture) {
 			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, test.html) }))
 			f.Cleanup(server.Close)
 			require.NoError(f, f.page.Navigate(f.Context(), server.URL+"/"+name+"/"))
+			f.runScript("document.getAnimations().forEach((animation) => animation.finish())")
 			text := harness.EvaluateScript[string](f.T, f.page, "document.body.innerText")
 			assert.Equal(f, test.hasFailed, strings.Contains(text, "needs a current browser"), "%s page, %s: %q", name, test.name, text)
 		}
