@@ -63,6 +63,10 @@ The package did not shrink much: 5,666 lines against 5,671. The old mechanism's 
 - `vaselka up` with fewer origins than its last run would have waited for the missing witnesses. It now starts without them, and removes them.
 - Data from before the first witness, such as an earlier release's, names nobody to wait for. Waiting for the roster's origins was rejected, because an upgrade starts the control nodes
   first. Such a member waits 1 s for reports, and a running one exits if a report is ahead of its quorum.
+- Origins that were replaced in turn under new names, each as soon as its substitute was healthy, left every change pending until `node remove`, even if the substitute
+  started first. An idle origin exited before its report said that it drained, so it counted as available for 6 s, and by then the previous set had no quorum. A canceled call now
+  makes an origin unavailable at once, and a draining witness stays until no change of the set is due (`TestOriginsAreReplacedInTurnUnderNewNames`).
+  A fixed delay in the drain was rejected, because it slows every stop and proves nothing.
 - etcd does not update its applied index when it installs a snapshot. A position that is behind the commit index is therefore refused, not confirmed.
 
 ## What remains

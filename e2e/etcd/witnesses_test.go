@@ -114,6 +114,37 @@ func TestSnapshotsFromBeforeANewSetOfWitnessesAreRefused(t *testing.T) {
 	requireWaiting(t, cluster, "has seen the Raft index", controls...)
 }
 
+// An orchestrator stops the next origin as soon as the substitute of the previous one is healthy.
+func TestOriginsAreReplacedInTurnUnderNewNames(t *testing.T) {
+	t.Parallel()
+	for name, startsSubstituteFirst := range map[string]bool{"stop first": false, "start first": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, controls, origins := startWithWitnesses(t, 6, nil)
+			names := waitForWitnesses(t, cluster, func(names []string) bool { return len(names) == 3 })
+			substitutes := slices.DeleteFunc(slices.Clone(origins), func(node *launcher.Node) bool { return slices.Contains(names, node.Name) })
+			killNodes(substitutes...)
+			for _, substitute := range substitutes {
+				replaced := origins[slices.IndexFunc(origins, func(node *launcher.Node) bool { return node.Zone == substitute.Zone && node != substitute })]
+				if !startsSubstituteFirst {
+					require.NoError(t, replaced.Drain(t.Context()))
+				}
+				startNodes(t, substitute)
+				waitUntilHealthy(t, substitute)
+				if startsSubstituteFirst {
+					require.NoError(t, replaced.Drain(t.Context()))
+				}
+			}
+			_, err := cluster.Admin.CreateChannel(t.Context(), admin.CreateChannelRequest{Name: "confirmed"})
+			require.NoError(t, err)
+			survivors := slices.Concat(controls, substitutes)
+			killNodes(survivors...)
+			startNodes(t, survivors...)
+			requireChannelAt(t, cluster, "confirmed", controls...)
+		})
+	}
+}
+
 func TestLocalClusterRestartsWithFewerOrigins(t *testing.T) {
 	t.Parallel()
 	config := launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(1), DataDirectory: t.TempDir()}

@@ -85,6 +85,6 @@ func (r *originRole) setUp(node *Node) error {
 		if err := logs.Drain(ctx); err != nil {
 			node.logger.Warn("some channels were not handed over, and will fail over instead", "error", err)
 		}
-	})
+	}, witness.WaitForRelease)
 	return nil
 }

@@ -9,12 +9,16 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"vaselka/internal/cluster/metadata/witness"
 	"vaselka/internal/cluster/topology"
 )
+
+// releaseTimeout covers several changes of the witnesses. It expires if their quorum is lost, which waiting does not repair.
+const releaseTimeout = 3 * time.Second
 
 // Witness is an origin's part of package witness. The origin calls the members, because their addresses are configured, and its
 // own is known only to an etcd that runs.
@@ -83,6 +87,34 @@ func (w *Witness) Run(ctx context.Context) {
 	}
 }
 
+// WaitForRelease follows StartDrain, and returns once a member needs this origin for no change of the witnesses, or none can tell.
+// Origins that are replaced in turn would otherwise stop faster than the set changes, and leave it without a quorum.
+func (w *Witness) WaitForRelease(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, member := range w.client.members {
+		calls.Go(func() {
+			if _, err := sendReport(ctx, member, witness.ReleaseMethod, witness.Report{Node: w.node, IsDraining: true}); err == nil {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func sendReport(ctx context.Context, member *member, method string, report witness.Report) (record witness.Record, _ error) {
+	var response wrapperspb.BytesValue
+	request, err := json.Marshal(report)
+	if err == nil {
+		err = member.connection.Invoke(ctx, method, wrapperspb.Bytes(request), &response)
+	}
+	if err == nil {
+		err = json.Unmarshal(response.Value, &record)
+	}
+	return record, err
+}
+
 func (w *Witness) exchangeRecords(ctx context.Context, member *member) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -93,15 +125,7 @@ func (w *Witness) exchangeRecords(ctx context.Context, member *member) error {
 	w.mutex.Lock()
 	report.Record = w.stored.Record
 	w.mutex.Unlock()
-	var response wrapperspb.BytesValue
-	var record witness.Record
-	request, err := json.Marshal(report)
-	if err == nil {
-		err = member.connection.Invoke(ctx, witness.ExchangeMethod, wrapperspb.Bytes(request), &response)
-	}
-	if err == nil {
-		err = json.Unmarshal(response.Value, &record)
-	}
+	record, err := sendReport(ctx, member, witness.ExchangeMethod, report)
 	if err != nil || record.ClusterID == 0 {
 		return err
 	}

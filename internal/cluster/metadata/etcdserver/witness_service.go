@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -32,13 +33,13 @@ const (
 	maxReportCount = 10_000
 )
 
-// witnessService is a member's end of witness.ExchangeMethod.
+// witnessService is a member's end of witness.ExchangeMethod and witness.ReleaseMethod.
 type witnessService struct {
 	// readCurrentRecord is linearizable.
 	readCurrentRecord func(context.Context) (witness.Record, error)
 
 	mutex   sync.Mutex
-	reports map[string]receivedReport
+	reports map[string]*receivedReport
 	// published is the newest record that this member has read.
 	published witness.Record
 	// Each of these is closed and replaced at the next change. Only the reports of witnesses count.
@@ -48,16 +49,34 @@ type witnessService struct {
 type receivedReport struct {
 	witness.Report
 	receivedAt time.Time
+	// isCanceled reports that the origin has canceled its call or closed its connection, as it does when its process ends.
+	isCanceled bool
+}
+
+func (r receivedReport) isAvailable() bool {
+	return !r.IsDraining && !r.isCanceled && time.Since(r.receivedAt) <= witnessTimeout
 }
 
 func newWitnessService(readCurrentRecord func(context.Context) (witness.Record, error)) *witnessService {
 	return &witnessService{
-		readCurrentRecord: readCurrentRecord, reports: map[string]receivedReport{}, nextPublication: make(chan struct{}), nextReport: make(chan struct{}),
+		readCurrentRecord: readCurrentRecord, reports: map[string]*receivedReport{}, nextPublication: make(chan struct{}), nextReport: make(chan struct{}),
 	}
 }
 
 func (s *witnessService) register(server *grpc.Server) {
-	handle := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	exchange := func(ctx context.Context, report witness.Report) (witness.Record, error) {
+		return s.exchangeRecords(ctx, report), nil
+	}
+	release := func(ctx context.Context, report witness.Report) (witness.Record, error) {
+		return witness.Record{}, s.waitForRelease(ctx, report.Name)
+	}
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: witness.ServiceName, Methods: []grpc.MethodDesc{
+		{MethodName: witness.ExchangeName, Handler: newReportHandler(exchange)}, {MethodName: witness.ReleaseName, Handler: newReportHandler(release)},
+	}}, nil)
+}
+
+func newReportHandler(answerReport func(context.Context, witness.Report) (witness.Record, error)) grpc.MethodHandler {
+	return func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		client, _ := peer.FromContext(ctx)
 		if role := pki.ParseRole(client.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0]); role != topology.RoleOrigin {
 			return nil, status.Errorf(codes.PermissionDenied, "the role is %q, and only origins are witnesses", role)
@@ -67,10 +86,13 @@ func (s *witnessService) register(server *grpc.Server) {
 		if decode(&request) != nil || len(request.Value) > maxReportSize || json.Unmarshal(request.Value, &report) != nil || !topology.IsValidLabel(report.Name) {
 			return nil, status.Errorf(codes.InvalidArgument, "expected a witness report of at most %d bytes with a valid name", maxReportSize)
 		}
-		response, err := json.Marshal(s.exchangeRecords(ctx, report))
+		record, err := answerReport(ctx, report)
+		if err != nil {
+			return nil, err
+		}
+		response, err := json.Marshal(record)
 		return wrapperspb.Bytes(response), err
 	}
-	server.RegisterService(&grpc.ServiceDesc{ServiceName: witness.ServiceName, Methods: []grpc.MethodDesc{{MethodName: witness.MethodName, Handler: handle}}}, nil)
 }
 
 // serveWhileWaiting collects reports at the address of etcd's clients, until etcd takes it over.
@@ -93,7 +115,7 @@ func (s *witnessService) serveWhileWaiting(address string, tlsConfig *tls.Config
 func (s *witnessService) exchangeRecords(ctx context.Context, report witness.Report) witness.Record {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	s.recordReport(report)
+	received := s.recordReport(report)
 	for {
 		s.mutex.Lock()
 		published, next := s.published, s.nextPublication
@@ -117,21 +139,53 @@ func (s *witnessService) exchangeRecords(ctx context.Context, report witness.Rep
 		case <-repetition:
 			return witness.Record{}
 		case <-ctx.Done():
+			s.mutex.Lock()
+			received.isCanceled = errors.Is(ctx.Err(), context.Canceled)
+			s.mutex.Unlock()
 			return witness.Record{}
 		}
 	}
 }
 
-func (s *witnessService) recordReport(report witness.Report) {
+// waitForRelease returns nil once the named origin may stop. An origin that does not follow this cluster yet counts as available,
+// because it may be healthy before its next report says that it does.
+func (s *witnessService) waitForRelease(ctx context.Context, name string) error {
+	for {
+		var available []witness.Node
+		s.mutex.Lock()
+		published, next := s.published, s.nextPublication
+		for _, received := range s.reports {
+			if received.Name != name && received.isAvailable() {
+				available = append(available, received.Node)
+			}
+		}
+		s.mutex.Unlock()
+		if published.ClusterID == 0 {
+			return status.Error(codes.Unavailable, "the etcd member has not read its witnesses")
+		}
+		if published.Set.CanRelease(name, available) {
+			return nil
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *witnessService) recordReport(report witness.Report) *receivedReport {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	received := &receivedReport{Report: report, receivedAt: time.Now()}
 	if _, isKnown := s.reports[report.Name]; isKnown || len(s.reports) < maxReportCount {
-		s.reports[report.Name] = receivedReport{report, time.Now()}
+		s.reports[report.Name] = received
 	}
 	if s.published.Set.Contains(report.Name) {
 		close(s.nextReport)
 		s.nextReport = make(chan struct{})
 	}
+	return received
 }
 
 func (s *witnessService) listReports() (reports []witness.Report) {
@@ -151,12 +205,12 @@ func (s *witnessService) listAvailable() (nodes []witness.Node, hasHeardAll bool
 	for name, received := range s.reports {
 		if time.Since(received.receivedAt) > witnessTimeout {
 			delete(s.reports, name)
-		} else if received.FollowedClusterID == s.published.ClusterID && !received.IsDraining {
+		} else if received.FollowedClusterID == s.published.ClusterID && received.isAvailable() {
 			nodes = append(nodes, received.Node)
 		}
 	}
 	for _, node := range s.published.Set.Current {
-		if s.reports[node.Name].FollowedClusterID != s.published.ClusterID {
+		if received := s.reports[node.Name]; received == nil || received.FollowedClusterID != s.published.ClusterID {
 			return nodes, false
 		}
 	}
@@ -171,5 +225,6 @@ func (s *witnessService) publishRecord(record witness.Record) (awaited []string,
 		close(s.nextPublication)
 		s.published, s.nextPublication = record, make(chan struct{})
 	}
-	return s.published.Set.ListAwaited(func(name string) bool { return s.reports[name].Record.Includes(record) }), s.nextReport
+	hasStored := func(name string) bool { return s.reports[name] != nil && s.reports[name].Record.Includes(record) }
+	return s.published.Set.ListAwaited(hasStored), s.nextReport
 }

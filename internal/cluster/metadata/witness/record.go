@@ -51,9 +51,12 @@ type Report struct {
 }
 
 // ExchangeMethod is the gRPC method with which an origin sends a Report to a member. The answer is a Record to store, or the
-// zero Record after a few seconds. Both are JSON in a BytesValue.
+// zero Record after a few seconds. Both are JSON in a BytesValue. ReleaseMethod takes the Report of a draining origin, and
+// answers with the zero Record once Set.CanRelease holds.
 const (
 	ServiceName    = "vaselka.Witness"
-	MethodName     = "Exchange"
-	ExchangeMethod = "/" + ServiceName + "/" + MethodName
+	ExchangeName   = "Exchange"
+	ReleaseName    = "Release"
+	ExchangeMethod = "/" + ServiceName + "/" + ExchangeName
+	ReleaseMethod  = "/" + ServiceName + "/" + ReleaseName
 )

@@ -86,6 +86,12 @@ func (s Set) Plan(available []Node) Set {
 	return Set{Current: selected, Previous: s.Current}
 }
 
+// CanRelease reports whether the named origin may stop. A change of the set needs a write quorum of the previous witnesses, so
+// they stay while one is in progress, or while Plan would start one.
+func (s Set) CanRelease(name string, available []Node) bool {
+	return !s.Contains(name) || s.Plan(available).Equal(s)
+}
+
 func hasNode(nodes []Node, name string) bool {
 	return slices.ContainsFunc(nodes, func(node Node) bool { return node.Name == name })
 }
