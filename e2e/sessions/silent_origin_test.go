@@ -16,10 +16,10 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-//ci:extended the encoder must return within the writer's loss timeout of 1.5 s
-func TestSilentOriginDoesNotMakeARunningHostAway(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3}})
+// startForwardedHost connects the host of the channel "shop" to forwarder, a store that is not the writer. Its other address is backup's.
+func startForwardedHost(t *testing.T) (cluster *launcher.Cluster, forwarder, backup *launcher.Node) {
+	t.Helper()
+	cluster = harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3}})
 	host := harness.StartChannel(t, cluster, "shop")
 	var stores []*launcher.Node
 	harness.WaitUntil(t, "three stores", func() bool {
@@ -27,21 +27,48 @@ func TestSilentOriginDoesNotMakeARunningHostAway(t *testing.T) {
 		stores = slices.DeleteFunc(slices.Clone(cluster.ListNodes(topology.RoleOrigin)), func(node *launcher.Node) bool { return node.Name == channel.Writer })
 		return len(channel.Stores) == 3
 	})
-	forwarder, config := stores[0], host.Config()
+	forwarder, backup = stores[0], stores[1]
+	config := host.Config()
 	config.NearbyAddresses = []string{forwarder.IngestAddress}
-	config.Addresses = []string{forwarder.IngestAddress, stores[1].IngestAddress}
+	config.Addresses = []string{forwarder.IngestAddress, backup.IngestAddress}
 	host.RestartSession(config)
 	time.Sleep(3 * time.Second)
+	return cluster, forwarder, backup
+}
 
-	require.NoError(t, stores[1].Signal(syscall.SIGSTOP))
-	defer stores[1].Kill()
-	forwarder.Kill()
-	time.Sleep(3 * time.Second)
-	require.NoError(t, forwarder.Start())
-	isAway := false
+// detectAbsence reports whether the channel "shop" is away within 3 s.
+func detectAbsence(t *testing.T, cluster *launcher.Cluster) (isAway bool) {
+	t.Helper()
 	for deadline := time.Now().Add(3 * time.Second); !isAway && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		channel, err := cluster.Admin.Channel(t.Context(), "shop")
 		isAway = err == nil && channel.State == admin.BroadcastAway
 	}
-	require.False(t, isAway, "the channel is away, although its host never stopped")
+	return isAway
+}
+
+//ci:extended the encoder must return within the writer's loss timeout of 1.5 s
+func TestSilentOriginDoesNotMakeARunningHostAway(t *testing.T) {
+	t.Parallel()
+	cluster, forwarder, backup := startForwardedHost(t)
+	require.NoError(t, backup.Signal(syscall.SIGSTOP))
+	defer backup.Kill()
+	forwarder.Kill()
+	time.Sleep(3 * time.Second)
+	require.NoError(t, forwarder.Start())
+	require.False(t, detectAbsence(t, cluster), "the channel is away, although its host never stopped")
+}
+
+func TestKnownIssueEncoderWithALongTimeoutWaitsAtAPausedOrigin(t *testing.T) {
+	t.Parallel()
+	cluster, forwarder, _ := startForwardedHost(t)
+	defer forwarder.Kill()
+	// Each silence is within the timeout that the previous ones have caused.
+	for silence := 100 * time.Millisecond; silence <= 300*time.Millisecond; silence += 10 * time.Millisecond {
+		require.NoError(t, forwarder.Signal(syscall.SIGSTOP))
+		time.Sleep(silence)
+		require.NoError(t, forwarder.Signal(syscall.SIGCONT))
+		time.Sleep(500 * time.Millisecond)
+	}
+	require.NoError(t, forwarder.Signal(syscall.SIGSTOP))
+	harness.ExpectKnownIssue(t, "STATE-410", harness.DescribeViolation(detectAbsence(t, cluster), "the channel is away, although its host never stopped"))
 }

@@ -15,7 +15,7 @@ No run had a misdated cue. The audit of the stores was off, the quiet periods we
 
 ## Not fixed
 
-**An encoder whose timeout is long.** In both cases of `broadcast.away`, the encoder waited 2 to 2.4 s at an origin that had just been paused. Recurring silences, or an origin that announces a queue, raise its
+**An encoder whose timeout is long** (STATE-410, `TestKnownIssueEncoderWithALongTimeoutWaitsAtAPausedOrigin`). In both cases of `broadcast.away`, the encoder waited 2 to 2.4 s at an origin that had just been paused. Recurring silences, or an origin that announces a queue, raise its
 timeout that far for some seconds, so that an overload causes no takeovers. The writer marks a gap after 1.5 s. A shorter timeout would bring those takeovers back, and a longer wait at the writer would stop playlists for over 3 s.
 The later runs logged a timeout of 2.4 s twice, without a gap. A probe of the writer beside the silent connection might satisfy both, and was not tried.
 
