@@ -35,10 +35,11 @@ type repairRequest struct {
 type repairState struct {
 	mutex   sync.Mutex
 	request repairRequest
-	// cause is reported until expiryTime, unless a repair is running.
+	// cause is reported until expiryTime, unless a repair is starting or has since begun to run.
 	cause      string
 	expiryTime time.Time
-	isRunning  bool
+	// A repair is starting until its first output.
+	isStarting, isRunning bool
 }
 
 func (s *repairState) addRequest(request repairRequest) {
@@ -60,10 +61,16 @@ func (s *repairState) takeRequest() (request repairRequest) {
 	return request
 }
 
+func (s *repairState) setStarting() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStarting = true
+}
+
 func (s *repairState) setRunning(isRunning bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isRunning = isRunning; isRunning {
+	if s.isStarting, s.isRunning = false, isRunning; isRunning {
 		s.expiryTime = time.Time{}
 	}
 }
@@ -71,7 +78,7 @@ func (s *repairState) setRunning(isRunning bool) {
 func (s *repairState) fillReport(report *status.Ingest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if report.IsTranscoded = report.IsTranscoded || s.isRunning; time.Now().Before(s.expiryTime) {
+	if report.IsTranscoded = report.IsTranscoded || s.isRunning; !s.isStarting && time.Now().Before(s.expiryTime) {
 		report.RepairProblem = s.cause + "; only an ingest node with free transcoding capacity can repair that"
 	}
 }
@@ -206,6 +213,7 @@ func (r *repairingSource) startRepair(request repairRequest) {
 	}
 	config.Logger.Info("transcoding a stream that passes through", "channel", config.Channel, "cause", request.Cause)
 	r.repair = repair
+	r.repairs.setStarting()
 	go func() {
 		defer close(repair.outputs)
 		for output, err := repair.transcoder.Read(); err == nil; output, err = repair.transcoder.Read() {
