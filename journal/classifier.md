@@ -82,3 +82,23 @@ Each pair delivers the same bytes at the same times, so no rule can be right for
 
 The classifier and the muxer have 2,390 lines, where the normalizer and the muxer had 2,008. The muxer lost 380, but the classifier
 now also joins slices and fields and orders H.265 for the transcoder. Repairs add 280 lines. The code did not shrink, as had been expected.
+
+## An independent test
+
+It judged the decoded pictures and audio of time-coded sources, over RTMP, SRT and MP4, passed through and transcoded.
+
+- **Leading pictures of an IDR picture** (x265's `radl`) were a regression. The first such keyframe counted as a complete group, so two pictures and the next
+  keyframe interval were lost. Waiting after every `IDR_W_RADL` would delay encoders that use the type without leading pictures. The classifier
+  therefore waits only if the keyframe's composition offset leaves room for them.
+- **Health reported a lack of capacity** between a repair's start and its first output. It now reports nothing in that time.
+- **Whole groups add no latency that this method resolves.** A paced RTMP sender used x264's `veryfast` at 320x180, and a client polled the edge every 15 ms on a busy
+  machine. Each figure is one run's median time in ms, from the end of a part's media to its listing. Runs alternated, and differ by up to 100 ms with the same binary.
+
+| Stream | Before | After |
+|---|---|---|
+| B-frames at 30 frames/s, passed through | 172, 153, 104 | 60, 149, 140 |
+| The same, transcoded | 171, 156, 260 | 165, 138, 141 |
+| B-frames at 60 frames/s, passed through | 146, 100, 61 | 146, 125, 128 |
+| The same, transcoded | 117, 225, 205 | 122, 80, 90 |
+
+- **The cost of not repairing in place:** without a transcoder, a still of 1.5 s within a group of B-frames now loses video and audio up to the next keyframe, behind gaps.

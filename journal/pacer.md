@@ -84,3 +84,11 @@ starts the next process ahead of time, and moves to it at a keyframe.
 - Decode order was thought to make the new decoder after a loss in an open GOP unnecessary. B-frames then referred to pictures from before the loss,
   after 1 of 18 losses, which a flat test picture did not show. A gray picture of another size now resets the running decoder.
 - A host whose video ends before its audio seemed to lose its last pictures. ffmpeg had written its encoder's lookahead after all audio.
+
+## Omitted H.265 references, and declared captions
+
+ffmpeg 5.1 conceals a missing H.265 reference, and the damaged pictures had no mark. The transcoder now follows each picture's short-term reference picture
+set, as it follows H.264's `frame_num`. Long-term references are not checked. Dropping pictures up to the next keyframe was not enough for an open GOP:
+ffmpeg 9.0 then stopped its output, so that keyframe now follows an end of sequence, as after a transport loss.
+
+The packager, and not the transcoder, finds CEA-608 data, so streams that pass through are declared too. Declaring CC1 for every channel would offer viewers an empty track.

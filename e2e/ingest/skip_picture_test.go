@@ -5,7 +5,6 @@ package ingest
 import (
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,14 +63,18 @@ func TestSkipPicturesChangeNoOtherPicture(t *testing.T) {
 // Each run of equal decoded pictures must be a later one of the encoder's. None is missing, unless a group lasts too long.
 func TestHeldPicturesKeepTheOrderOfBFrames(t *testing.T) {
 	t.Parallel()
-	for _, selection := range []string{`not(mod(n\,30)) -g 4`, `not(mod(n\,15)) -g 4`, `not(mod(n\,8)) -g 9`, `lt(mod(n\,25)\,12) -g 13`} {
-		for _, options := range []string{"-bf 2 -b-pyramid none", "-bf 3", "-preset veryfast -b-pyramid strict", "-bf 6 -coder cavlc -slices 2", "-bf 3 -b-pyramid none -flags +ildct -weightp 0"} {
+	const maxGroupSpan, regularPictureCount = 39, 40 // 1.3 s, and the pictures before the first slow group
+	for selection, pictureInterval := range map[string]int{`not(mod(n\,30)) -g 4`: 30, `not(mod(n\,15)) -g 4`: 15, `not(mod(n\,8)) -g 9`: 8, `lt(mod(n\,25)\,12) -g 13`: 1} {
+		for options, bFrameCount := range map[string]int{
+			"-bf 2 -b-pyramid none": 2, "-bf 3": 3, "-preset veryfast -b-pyramid strict": 3, "-bf 6 -coder cavlc -slices 2": 6, "-bf 3 -b-pyramid none -flags +ildct -weightp 0": 3,
+		} {
 			movie := harness.PipeThroughFFmpeg(t, `-f lavfi -i testsrc2=size=160x96:rate=30:duration=12 -fps_mode vfr -vf select=lt(n\,50)+`+selection+
 				" -c:v libx264 -threads 1 -b_strategy 0 -sc_threshold 0 "+options+" -f mp4 -movflags empty_moov+frag_keyframe -", nil)
 			passed, repairCause := passMovieThrough(t, movie)
 			expected, actual := listPictureChecksums(t, movie), slices.Compact(listPictureChecksums(t, passed))
-			if repairCause != "" && strings.HasPrefix(selection, "not") {
-				expected = slices.DeleteFunc(expected, func(checksum string) bool { return !slices.Contains(actual, checksum) })
+			if repairCause != "" && bFrameCount*pictureInterval > maxGroupSpan {
+				slowPictures := slices.DeleteFunc(expected[regularPictureCount:], func(checksum string) bool { return !slices.Contains(actual, checksum) })
+				expected = expected[:regularPictureCount+len(slowPictures)]
 			}
 			require.Equal(t, expected, actual, "%s %s: %s", selection, options, repairCause)
 		}

@@ -25,9 +25,23 @@ import (
 
 func TestNativeClientRepeatsNoSegmentOfAlmostASecond(t *testing.T) {
 	t.Parallel()
+	require.Zero(t, countRepeatedSegments(t, 30.3, 3), "count of segments that were loaded again")
+}
+
+func TestKnownIssueNativeClientRepeatsAShortSegment(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if repeatCount := countRepeatedSegments(t, 33, 15); repeatCount > 0 {
+		violation = fmt.Errorf("%d segments were loaded again, expected none", repeatCount)
+	}
+	harness.ExpectKnownIssue(t, "MEDIA-282", violation)
+}
+
+// countRepeatedSegments plays segments of 30 frames with Chromium's own client, and stalls their host until one is loaded again.
+func countRepeatedSegments(t *testing.T, frameRate float64, maxStallCount int) int32 {
 	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
 	channel := harness.CreateIngestChannel(t, cluster, "shop")
-	host := harness.StartFFmpeg(t, "-re -f lavfi -i testsrc2=size=256x144:rate=30.3"+harness.VideoOptions+" -g 30 -f flv rtmp"+channel.IngestPath)
+	host := harness.StartFFmpeg(t, fmt.Sprint("-re -f lavfi -i testsrc2=size=256x144:rate=", frameRate)+harness.VideoOptions+" -g 30 -f flv rtmp"+channel.IngestPath)
 	edgeURL, err := url.Parse(channel.PlaybackURL)
 	require.NoError(t, err)
 	forwarder := httputil.NewSingleHostReverseProxy(edgeURL)
@@ -54,11 +68,11 @@ func TestNativeClientRepeatsNoSegmentOfAlmostASecond(t *testing.T) {
 	t.Cleanup(page.Close)
 	channel.WaitForPlaylist(t, "144p", "four segments", func(body string) bool { return strings.Count(body, "#EXTINF") >= 4 })
 	require.NoError(t, page.Navigate(t.Context(), proxy.URL))
-	for stallCount := 0; stallCount < 3 && repeatCount.Load() == 0; stallCount++ {
+	for stallCount := 0; stallCount < maxStallCount && repeatCount.Load() == 0; stallCount++ {
 		time.Sleep(1200 * time.Millisecond)
 		require.NoError(t, host.Command.Process.Signal(syscall.SIGSTOP))
 		time.Sleep(1100 * time.Millisecond)
 		require.NoError(t, host.Command.Process.Signal(syscall.SIGCONT))
 	}
-	require.Zero(t, repeatCount.Load(), "count of segments that were loaded again")
+	return repeatCount.Load()
 }

@@ -58,3 +58,18 @@ func TestPauseOfALadderLeavesNoRungWithGaps(t *testing.T) {
 		})
 	}
 }
+
+// A group that spans the pause lasts too long, so the video needs a repair.
+func TestPauseOfASlowLadderWithBFramesAffectsAllRungsAlike(t *testing.T) {
+	t.Parallel()
+	runAtEachPicture(t, "5 frames a second", func(t *testing.T, start float64) {
+		messages := editMessages(buildMessages(2, 9*second), keepOneFramePer(second/5), applyToVideo(applyBetween(start, start+0.9, removeMessage)))
+		messages = bFrameEncoder{bFrameCounts: []int{3, 3}, hasPyramid: true}.encodeMessages(messages)
+		p, err := runPipeline(t, messages)
+		require.NoError(t, err)
+		require.True(t, p.checkMarks(messages) == 0 || p.repairCause != "", "pictures are omitted without a cause")
+		for _, record := range p.records {
+			require.True(t, len(record.Parts) == 0 || (record.Parts[0].Size == 0) == (record.Parts[1].Size == 0), "one rung lacks %v", record.Position)
+		}
+	})
+}

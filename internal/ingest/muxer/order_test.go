@@ -221,6 +221,20 @@ func TestDelayAfterTheFirstPictureOfAGroupLosesNothing(t *testing.T) {
 	}
 }
 
+func TestLongDelayAfterTheFirstPictureOfAGroupIsMarkedAndNamesItsCause(t *testing.T) {
+	t.Parallel()
+	messages := bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true}.encodeMessages(buildMessages(1, 10*second))
+	messages = editMessages(messages, applyToVideo(func(m *message) {
+		if m.DecodeTime > groupStartTime {
+			m.arrivalTime = max(m.arrivalTime, groupStartTime+2*frameDuration+3*second)
+		}
+	}))
+	p, err := runPipeline(t, messages)
+	require.NoError(t, err)
+	require.NotEmpty(t, p.repairCause)
+	require.LessOrEqual(t, p.checkMarks(messages), 120, "count of omitted pictures: the delay, and the wait for a keyframe")
+}
+
 func TestPictureWhoseBFramesAreAllLostDoesNotPrecedeTheMark(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
