@@ -210,7 +210,10 @@ func (c *checker) handleMedia(e *exchange) {
 	}
 	if e.kind == kindInit {
 		c.checkUnchanged(e, &e.channel.init(e.name).media)
-		c.checkInitSectionUse(e, e.name)
+		if e.Media.IsPlaceholder {
+			getInitSectionGroup(e.channel, e.name).media = e.Media
+			c.checkInitSectionUse(e, e.name)
+		}
 		return
 	}
 	e.viewer.channelName = e.channelName

@@ -28,10 +28,10 @@ func addSilence(f *fixture, partCount int) {
 	}
 }
 
-// addPlaceholder fetches a placeholder init section, and makes it the map after line in each playlist that has that line.
-func addPlaceholder(f *fixture, line string) {
+// addPlaceholder fetches a rung's placeholder init section, and puts a map with its ID after line in each playlist that has that line.
+func addPlaceholder(f *fixture, rung, line string) {
 	name := fixtureTimeline + "/240p/init-1.mp4"
-	f.addResponse(name, getPartTime(12)).Media = &history.Media{Size: 1, IsPlaceholder: true}
+	f.addResponse(fixtureTimeline+"/"+rung+"/init-1.mp4", getPartTime(12)).Media = &history.Media{Size: 1, IsPlaceholder: true}
 	for _, playlist := range f.playlists {
 		playlist.Text = strings.Replace(playlist.Text, line, line+`#EXT-X-MAP:URI="`+name+"\"\n", 1)
 	}
@@ -134,7 +134,10 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 		"404 for a live channel": {ruleUnclearRefusal, func(f *fixture) { f.addBlockingResponse(http.StatusNotFound, millisecond) }},
 		"not a playlist":         {ruleMalformedPlaylist, func(f *fixture) { f.playlists[12].Text = "<html>" }},
 
-		"placeholder for media": {ruleWrongContent, func(f *fixture) { addPlaceholder(f, "#EXTM3U\n") }},
+		"placeholder for the media of a rung whose playlist nobody read": {ruleWrongContent, func(f *fixture) {
+			addPlaceholder(f, "720p", "#EXTM3U\n")
+		}},
+		"placeholder for media": {ruleWrongContent, func(f *fixture) { addPlaceholder(f, "240p", "#EXTM3U\n") }},
 		"corrupt frame":         {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Error = "frame differs" }},
 		"other channel":         {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Channel++ }},
 		"other rung":            {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Rung = "720p" }},
@@ -202,7 +205,7 @@ func TestAllowedBehaviorIsNoViolation(t *testing.T) {
 		"part not fetched":                         func(f *fixture) { f.parts[14].Status = 0 },
 		"power loss after the sync":                func(f *fixture) { f.addPowerLoss(13, 0) },
 		"power loss of a disk that was emptied":    func(f *fixture) { f.addPowerLoss(0, getPartTime(12).Add(30*millisecond)) },
-		"placeholder that no media is listed with": func(f *fixture) { addPlaceholder(f, "no such line") },
+		"placeholder that no media is listed with": func(f *fixture) { addPlaceholder(f, "240p", "no such line") },
 		"whole segment": func(f *fixture) {
 			f.addResponse(fixtureTimeline+"/240p/102.m4s", getPartTime(20)).Media = newMedia("240p", 10, 5)
 		},

@@ -88,6 +88,7 @@ func (c *checker) addSegmentListing(e *exchange, segment *segmentState, listed *
 		// An init section's window starts again with each listing.
 		rendition := e.channel.init(init.name)
 		rendition.isListed, rendition.listInstant = true, e.endInstant()
+		getInitSectionGroup(e.channel, init.name).isListed = true
 		c.checkInitSectionUse(e, init.name)
 	}
 	for index, part := range listed.Parts {

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"path"
 	"strings"
 	"time"
 
@@ -80,9 +81,16 @@ func (c *checker) checkContent(e *exchange) {
 	}
 }
 
+// getInitSectionGroup returns the state that all rungs' init sections with the ID in name share. A player reads one rung's
+// playlist, and derives the names of the other rungs from it.
+func getInitSectionGroup(channel *channelState, name string) *rendition {
+	timeline, _, _ := strings.Cut(name, "/")
+	return channel.init(timeline + "/" + path.Base(name))
+}
+
 // checkInitSectionUse requires that only gaps are listed with a placeholder, with which no frame of the encoder decodes.
 func (c *checker) checkInitSectionUse(e *exchange, name string) {
-	if section := e.channel.init(name); section.isListed && section.media != nil && section.media.IsPlaceholder {
+	if group := getInitSectionGroup(e.channel, name); group.isListed && group.media != nil {
 		c.reportExchange(ruleWrongContent, e, "media is listed with the placeholder init section %s", name)
 	}
 }
