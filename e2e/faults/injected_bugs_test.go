@@ -80,8 +80,8 @@ var injectedBugs = []injectedBug{{
 }, {
 	name: "drop the marks of a loss",
 	edits: []sourceEdit{
-		{"internal/origin/packager/loss.go", "p.emitRecord(&media.Record{Header: header}, Progress{})",
-			"if !BUG { p.emitRecord(&media.Record{Header: header}, Progress{}) }"},
+		{"internal/origin/packager/loss.go", "p.emitRecord(&media.Record{Header: header}, Progress{}, now)",
+			"if !BUG { p.emitRecord(&media.Record{Header: header}, Progress{}, now) }"},
 		{"internal/origin/packager/part.go", "isAtAnchor {\n\t\theader.DiscontinuityCount++", "isAtAnchor { if !BUG { header.DiscontinuityCount++ }"},
 	},
 	fault:   "{action: stall_uplink, duration: 3s}",

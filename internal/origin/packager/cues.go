@@ -16,8 +16,8 @@ const (
 	maxPendingCueCount = 128
 	// maxMarkOffset bounds the distance between a cue mark and the part that carries it.
 	maxMarkOffset = 60 * media.Timescale
-	// maxCommandDelay exceeds the time for which a command awaits its record.
-	maxCommandDelay = 2 * time.Second
+	// maxDateLead exceeds the time by which the date of a record's end can be ahead of the present.
+	maxDateLead = 2 * time.Second
 )
 
 // CueResult is the outcome of a CueCommand. The Packager fills it in when it emits the next record.
@@ -136,7 +136,7 @@ func (p *Packager) checkQueueLength(added pendingCue) error {
 
 // takeCues returns the cues of header: those of the previous record, changed by the pending commands. startTime is
 // the decode time at which a part starts.
-func (p *Packager) takeCues(header *media.Header, startTime int64) []media.Cue {
+func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time) []media.Cue {
 	cues := cueList(p.config.InheritedCues)
 	if p.last != nil {
 		cues = cueList(p.last.Cues).postponeExpiry(calculateCommandDate(p.last), header.CaptureDate)
@@ -149,7 +149,7 @@ func (p *Packager) takeCues(header *media.Header, startTime int64) []media.Cue {
 		pending.command = p.resolveCommand(pending)
 		dates := commandDates{record: commandDate, effect: nextFrameDate}
 		if pending.command.Action == CueStart {
-			dates.effect = p.selectStartDate(pending, header, startTime)
+			dates.effect = p.selectStartDate(pending, header, startTime, now)
 		}
 		changed, err := cues.applyCommand(pending.command, dates)
 		if errors.Is(err, ErrTooManyCues) { // Cues that are kept for frames that may never arrive give way.
@@ -180,11 +180,11 @@ func (p *Packager) takeCues(header *media.Header, startTime int64) []media.Cue {
 }
 
 // selectStartDate returns the date at which a pending cue without a StartDate starts, if the record of header adds it.
-func (p *Packager) selectStartDate(pending pendingCue, header *media.Header, startTime int64) time.Time {
+func (p *Packager) selectStartDate(pending pendingCue, header *media.Header, startTime int64, now time.Time) time.Time {
 	switch date := calculateCommandDate(header); {
 	case pending.markSession == nil:
 		// The bound applies if this node's clock is behind that of the dates, and no frame has shown that yet.
-		return selectLaterTime(pending.requestDate, date.Add(-pending.command.RequestAge-maxCommandDelay).Truncate(time.Millisecond))
+		return selectLaterTime(pending.requestDate, date.Add(pending.requestTime.Sub(now)-maxDateLead).Truncate(time.Millisecond))
 	case pending.markSession == p.session && header.Kind == media.KindPart:
 		offset := min(max(pending.markTime-startTime, -maxMarkOffset), maxMarkOffset)
 		return addTicks(header.CaptureDate, offset).Truncate(time.Millisecond)

@@ -101,6 +101,28 @@ func TestCueStartsAtTheFrameOfItsRequestHoweverLateThatArrives(t *testing.T) {
 	require.Equal(t, expected, soldOut.Cues[0].EndDate, "a deal that sells out before its frame arrives never runs")
 }
 
+// A suspended or stalled writer emits no record, not even a gap.
+func TestCueStartsAtItsRequestHoweverLongItAwaitsARecord(t *testing.T) {
+	for name, isHostAway := range map[string]bool{"a part": false, "a gap": true} {
+		s := newSimulator(t, getDefaultSettings())
+		s.runFor(3 * time.Second)
+		s.packager.Flush(s.now) // Queued frames would become a record with the date of the request.
+		s.collectOutputs()
+		expected := s.now
+		result, err := s.packager.AddCueCommand(packager.CueCommand{Cue: buildCue("deal", "DURATION=1m")}, s.now)
+		require.NoError(t, err)
+		s.packager.RestartLossTimeout(s.now.Add(10 * time.Second))
+		s.isStalled = true
+		s.runFor(10 * time.Second)
+		require.False(t, result.IsDecided)
+		if s.isStalled = isHostAway; !isHostAway {
+			s.startSession(getDefaultSettings())
+		}
+		s.runFor(2 * time.Second)
+		require.WithinDuration(t, expected, result.Cues[0].StartDate, time.Millisecond, "the next record is %s", name)
+	}
+}
+
 func TestStartDateIsHonoredOrRefused(t *testing.T) {
 	s := newSimulator(t, getDefaultSettings())
 	s.runFor(time.Second)

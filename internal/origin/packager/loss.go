@@ -61,7 +61,7 @@ func (p *Packager) emitGap(now, dueTime time.Time) {
 	p.setGapDelay(&header, dueTime)
 	s.cutTime += header.Duration
 	p.gapCount++
-	p.emitRecord(&media.Record{Header: header}, Progress{})
+	p.emitRecord(&media.Record{Header: header}, Progress{}, now)
 }
 
 // startEmptySegment returns the header of a segment without media that follows the newest record.

@@ -261,7 +261,7 @@ func (p *Packager) End(now time.Time) {
 		p.emitGap(now, now) // A playlist needs a segment for its sequence numbers.
 	}
 	if p.last != nil && !p.IsEnded() {
-		p.emitRecord(&media.Record{Header: p.startEmptySegment(media.KindEnd)}, Progress{})
+		p.emitRecord(&media.Record{Header: p.startEmptySegment(media.KindEnd)}, Progress{}, now)
 	}
 }
 
@@ -273,7 +273,7 @@ func (p *Packager) TakeOutputs() []Output {
 }
 
 // emitRecord completes a record with the fields that every kind has, and queues it.
-func (p *Packager) emitRecord(record *media.Record, progress Progress) {
+func (p *Packager) emitRecord(record *media.Record, progress Progress, now time.Time) {
 	s := p.session
 	record.TargetDuration, record.Ladder = p.targetDuration(), s.ladder
 	record.InitID = s.initID
@@ -286,7 +286,7 @@ func (p *Packager) emitRecord(record *media.Record, progress Progress) {
 		// A session that has no record must not remove the rungs whose viewers wait for the end.
 		record.Ladder = p.last.Ladder
 	}
-	record.Cues = p.takeCues(&record.Header, progress.StartTime)
+	record.Cues = p.takeCues(&record.Header, progress.StartTime, now)
 	record.ResumeState = p.encodeState(record.CaptureDate)
 	// The caller sets Timeline and Index while the packager still reads its header, so the packager keeps a copy.
 	header := record.Header

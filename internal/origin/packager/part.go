@@ -57,7 +57,7 @@ func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
 	s.cutTime, s.isAtAnchor = cut.endTime, false
 	p.RestartLossTimeout(now)
 	p.recordSource(header.Sequence)
-	p.emitRecord(record, progress)
+	p.emitRecord(record, progress, now)
 	return true
 }
 
