@@ -191,6 +191,8 @@ func (b *broadcast) decideCueRequest(request CueRequest) (*packager.CueResult, e
 			return ErrNotLive
 		case b.packager.IsEmpty():
 			return errors.New("the broadcast's new timeline has no record yet")
+		case b.isSuspended && (request.Command == nil || request.Command.Action != packager.CueEnd):
+			return errors.New(errSuspended.Message) // No record or barrier would decide the request.
 		case request.Command == nil:
 			result = b.packager.ListRunningCues(now)
 			return nil

@@ -165,3 +165,19 @@ func TestEncodersCueIsCheckedAgainstEtcdsQuotaLongAfterThePreviousOne(t *testing
 		require.Fail(t, "all 4 cues were listed")
 	})
 }
+
+func TestSuspendedWriterNamesItsReasonForEveryCueRequestButAnEnd(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		channel, sendRequest := startChannelWithCue(t)
+		require.NoError(t, channel.cluster.nodes[0].service.MarkBroadcastSuspended(channel.name))
+		client, writer := origin.Client{Dialer: memnet.NewDialer(channel.cluster.etcd.TLSConfig)}, channel.cluster.findNode(channel.readState().WriterName())
+		for _, command := range []*packager.CueCommand{nil, {Cue: media.Cue{ID: "next"}}, {Action: packager.CueUpdate, Cue: media.Cue{ID: "deal"}}} {
+			_, err := runCueCommand(t, client, writer.Node, channel.name, command)
+			require.ErrorContains(t, err, "lacks CPU time")
+			require.False(t, origin.IsRefusal(err), "a repetition must succeed once the channel has resumed")
+		}
+		_, err := sendRequest(origin.CueRequest{Command: &packager.CueCommand{Action: packager.CueEnd, Cue: media.Cue{ID: "deal", EndReason: media.CueSoldOut}}})
+		require.NoError(t, err)
+	})
+}

@@ -9,3 +9,12 @@ func (s *Service) PauseBroadcast(channel string, duration time.Duration) error {
 		return nil
 	})
 }
+
+// MarkBroadcastSuspended makes a broadcast's loop treat its writer as suspended. Its encoder stays connected.
+func (s *Service) MarkBroadcastSuspended(channel string) error {
+	b := s.findBroadcast(channel)
+	return b.call(func() error {
+		b.isSuspended = true
+		return nil
+	})
+}
