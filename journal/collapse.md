@@ -118,10 +118,24 @@ were on two disks, but their writer had stopped before it committed them, and it
 **Wrong content.** All 39 bodies were the init section that `prepareFirstGap` generates. Its name is the hash of its bytes, and it belongs to the gray pictures of a gap, so the checker
 was wrong. It now accepts that section, and reports a playlist that lists media with it. The real fault was that those channels had a new timeline at all: a takeover gave up a member that was only slow.
 
+## Harm without an overload
+
+An independent test paused and starved real origins that wrote ten channels each, on otherwise idle cores. Single pauses of 0.2 to 5 s suspended nothing. These cases did harm:
+
+| Case | Result | Cause | Change |
+|---|---|---|---|
+| Three stops of 0.6 s or 1 s, and then none | Over half of the channels were suspended, after the last stop | The delay of stalls outlasts the last one by up to 1.5 stops, and that time counted as saturation. | Saturation lasts only until its newest evidence. |
+| Three stops of 50 or 200 ms, and a pause 1 s later | Parts were 0.8 and 2.6 s apart, and one host was reported as away | A burst was announced for 2 to 4 s. | It is announced for as long as it has recurred. |
+| The same, 8 s after the notice had ended | The encoder still waited for 2.4 s | It took the slower heartbeats for congestion. | It subtracts them. |
+| One origin of three starved for 15 s | Five channels stayed suspended beside idle peers | They were offered only to peers with fewer writers. | Any peer with spare CPU time and capacity takes them. |
+| A deal of 5 s, requested on a suspended channel | 503 with "use of closed network connection", and the deal started 26 s after its request | A bound assumed that a record follows within 2 s. | The bound counts the wait, and a suspended writer refuses the request with its reason. |
+
 ## What remains
 
 - The marginal channels of a lasting shortage are suspended and resumed every few seconds.
 - Under a quota of a fifth to a third of the need, the most watched channels stall for 5 to 10 s, until the backlog has drained.
+- A writer that is paused during a shortage is replaced after up to 2.4 s. Its channels were back after 2.6 to 6 s.
+- The channel of a new host that waits for CPU time is `offline`, without a reason.
 - Only origins shed work. A relay or an edge without CPU time keeps its parents, but takes every channel.
 - An edge still counts handshakes as the cost of serving.
 - The first stop of a process [looks like a fault](bugs/hang-16-takeovers-at-the-onset-of-an-overload.md).

@@ -34,9 +34,12 @@ type saturation struct {
 	// peakDelays holds the highest delay of the current period and of the previous one, or 0 if that was below busyDelay.
 	peakDelays    [2]time.Duration
 	periodStartAt time.Duration
-	busyAt        time.Duration
+	// busyAt is the last time at which delay was at least busyDelay. Since busySince, that has recurred within each ProgressTimeout.
+	busyAt, busySince time.Duration
 	// saturatedSince is when delay reached saturatedDelay, or 0 if it has been below half of that since.
 	saturatedSince time.Duration
+	// saturatedUntil is the time of the newest sample or stall that has shown saturatedDelay.
+	saturatedUntil time.Duration
 }
 
 // ObserveQueueDelay passes one sample: how late a timer has fired, and how long its task has then waited for a processor and for the
@@ -50,12 +53,21 @@ func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
 		s.stalls[0] = delay{now - taskDelay - timerDelay, now - taskDelay}
 	}
 	sorted := s.samples
-	s.delay = max(selectMedian(sorted[:]), s.calculateStallDelay(now-taskDelay))
+	median := selectMedian(sorted[:])
+	s.delay = max(median, s.calculateStallDelay(now-taskDelay))
+	if median >= saturatedDelay || s.delay >= saturatedDelay && timerDelay >= TickInterval {
+		s.saturatedUntil = now
+	}
 	if now-s.periodStartAt >= ProgressTimeout {
 		s.peakDelays, s.periodStartAt = [2]time.Duration{0, s.peakDelays[0]}, now
 	}
 	if s.delay >= busyDelay {
+		if now-s.busyAt > ProgressTimeout {
+			s.busySince = now
+		}
 		s.busyAt, s.peakDelays[0] = now, max(s.peakDelays[0], s.delay)
+	} else if now-s.busyAt > max(s.busyAt-s.busySince, pingInterval) {
+		s.peakDelays = [2]time.Duration{} // A burst must not slow a failover for longer than it has lasted.
 	}
 	if s.delay < saturatedDelay/2 {
 		s.saturatedSince = 0
@@ -118,7 +130,7 @@ func (n *Node) isSaturated() bool {
 	if now-n.shedding.recoveredAt < ProgressTimeout {
 		burstDuration = ProgressTimeout
 	}
-	return now-s.saturatedSince >= burstDuration
+	return s.saturatedUntil-s.saturatedSince >= burstDuration // The delay of stalls outlasts the last one.
 }
 
 // calculateAllowance returns the time by which a node's queue delay makes an answer late. The timeouts have room for busyDelay.

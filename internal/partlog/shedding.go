@@ -236,7 +236,9 @@ func (w *Writer) mayOmitRound() bool {
 // has returned. A peer that has not loaded a channel's state takes the next offer.
 func (n *Node) handOverSuspended(suspended []*channel) {
 	idle := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool {
-		return !p.isRegistered || !n.isResponsive(p) || p.health != HealthGood || p.queueDelay > 0 || p.load.WriterCount >= n.load.WriterCount
+		// The numbers of writers say nothing about CPU time, since this node may have less of it than its peers.
+		isFull := p.load.WriterCount >= n.load.WriterCount && p.load.WriterCount*copyCount >= p.capacity
+		return !p.isRegistered || !n.isResponsive(p) || p.health != HealthGood || p.queueDelay > 0 || isFull
 	})
 	for _, c := range suspended[:min(len(suspended), maxBusyTakeoverCount*len(idle), calculateShare(offeredShare, n.load.WriterCount))] {
 		if w := c.writer; w.isSuspended && c.takeover == nil && !c.state.IsClosing && n.areStatesFresh() {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
 )
 
 // runWithQueueDelay passes each running node a sample of delay before each tick.
@@ -73,4 +75,79 @@ func TestOnlyRecurringStallsAreALackOfCPUTime(t *testing.T) {
 			require.Equal(t, test.expected, n.GetQueueDelay())
 		})
 	}
+}
+
+// runWithStalls stops all nodes stallCount times for stall, with two samples between the stops.
+func (c *largeCluster) runWithStalls(stallCount int, stall time.Duration) {
+	for range stallCount {
+		c.runWithQueueDelay(2*TickInterval, 0)
+		c.runWithoutSamples(stall)
+		for _, n := range c.nodes {
+			n.ObserveQueueDelay(stall, 0)
+		}
+	}
+}
+
+// runWithoutSamples keeps the ticks from reporting the samples as overdue, since a stopped process has no ticks.
+func (c *largeCluster) runWithoutSamples(duration time.Duration) {
+	for _, n := range c.nodes {
+		n.saturation.sampledAt = 0
+	}
+	c.runFor(duration)
+}
+
+// markWritersAsCommitted lets the nodes suspend their writers, which have no records.
+func (c *largeCluster) markWritersAsCommitted() {
+	for _, n := range c.nodes {
+		for _, channel := range n.activeChannels {
+			if w := channel.writer; w != nil {
+				w.lastCommitted = &media.Header{Timeline: w.Timeline}
+			}
+		}
+	}
+}
+
+func TestStallsSuspendChannelsOnlyIfTheyContinue(t *testing.T) {
+	for count, isSuspended := range map[int]bool{stallCount: false, stallCount + 1: true} {
+		c := startLargeCluster(t, 3, 20)
+		c.markWritersAsCommitted()
+		c.runWithQueueDelay(ProgressTimeout, 0)
+		c.runWithStalls(count, 600*time.Millisecond)
+		maxSuspendedCount := 0
+		for range time.Second / TickInterval {
+			c.runWithQueueDelay(TickInterval, 0)
+			maxSuspendedCount = max(maxSuspendedCount, c.node(0).CountSuspendedChannels())
+		}
+		require.Equal(t, isSuspended, maxSuspendedCount > 0, "after %d stalls", count)
+	}
+}
+
+// Encoders and peers wait longer for a node that reports a queue delay, so the report must not outlast a single burst.
+func TestQueueDelayIsReportedForAsLongAsItHasRecurred(t *testing.T) {
+	const burstDuration = delaySampleCount * TickInterval
+	c := startLargeCluster(t, 3, 0)
+	c.runWithQueueDelay(burstDuration, saturatedDelay)
+	require.Equal(t, saturatedDelay, c.node(0).GetQueueDelay())
+	c.runWithQueueDelay(2*pingInterval, 0)
+	require.Zero(t, c.node(0).GetQueueDelay())
+
+	for range 3 {
+		c.runWithQueueDelay(time.Second, 0)
+		c.runWithQueueDelay(burstDuration, saturatedDelay)
+	}
+	c.runWithQueueDelay(ProgressTimeout-burstDuration, 0)
+	require.Equal(t, saturatedDelay, c.node(0).GetQueueDelay())
+	c.runWithQueueDelay(2*ProgressTimeout, 0)
+	require.Zero(t, c.node(0).GetQueueDelay())
+}
+
+func TestOneStarvedOriginHandsItsSuspendedChannelsToEquallyLoadedPeers(t *testing.T) {
+	c := startLargeCluster(t, 6, 20)
+	c.markWritersAsCommitted()
+	for range 10 * time.Second / TickInterval {
+		c.node(0).ObserveQueueDelay(0, 2*saturatedDelay)
+		c.runFor(TickInterval)
+	}
+	require.Zero(t, c.node(0).CountSuspendedChannels())
+	require.Equal(t, minRunningCount, c.node(0).load.WriterCount)
 }

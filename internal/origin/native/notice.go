@@ -48,6 +48,11 @@ func calculateSilenceTimeout(queueDelay time.Duration) time.Duration {
 	return timeout
 }
 
+// calculateHeartbeatInterval returns the interval of an origin that has announced silenceTimeout, which may be 0.
+func calculateHeartbeatInterval(silenceTimeout time.Duration) time.Duration {
+	return writerHeartbeatInterval * max(silenceTimeout/minSilenceTimeout, 1)
+}
+
 // AnnounceQueueDelay adapts the encoder's silence timeout to the time that work waits at this origin.
 func (c *EncoderConn) AnnounceQueueDelay(queueDelay time.Duration) {
 	c.notices.mutex.Lock()
@@ -80,7 +85,7 @@ func (c *EncoderConn) sendNotice(isPostponed bool) {
 	}
 	if isPostponed || timeout != max(s.sentTimeout, minSilenceTimeout) {
 		s.sentTimeout = timeout
-		c.conn.SetHeartbeatInterval(writerHeartbeatInterval * (timeout / minSilenceTimeout))
+		c.conn.SetHeartbeatInterval(calculateHeartbeatInterval(timeout))
 		_ = c.conn.Send(typeNotice, notice{timeout, isPostponed}.marshal()) // Receive returns the failure.
 	}
 }

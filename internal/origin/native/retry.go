@@ -53,7 +53,8 @@ func (r *retryPolicy) getTimeout() time.Duration { return max(r.timeout, r.annou
 
 // recordAcknowledgement records the longest time without a byte from the writer since its previous acknowledgement.
 func (r *retryPolicy) recordAcknowledgement(silence time.Duration) {
-	r.recordSilence(silence)
+	// The slower heartbeats of an announced timeout are no congestion, and must not raise the timeout after that has ended.
+	r.recordSilence(max(silence-calculateHeartbeatInterval(r.announcedTimeout)+writerHeartbeatInterval, min(silence, writerHeartbeatInterval)))
 	r.failureCount, r.connectionAcknowledgementCount = 0, r.connectionAcknowledgementCount+1
 	r.delays.Reset()
 	if r.acknowledgementCount++; r.acknowledgementCount%acknowledgementsPerSample != 0 {

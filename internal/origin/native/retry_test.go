@@ -94,3 +94,16 @@ func TestShortConnectionsThatTimeOutAreAnOverload(t *testing.T) {
 		require.Equal(t, isOverloaded, retry.isOverloaded(), "connections of %v", duration)
 	}
 }
+
+// An origin that announces a timeout sends fewer heartbeats, so the intervals between acknowledgements become silences.
+func TestAnnouncedTimeoutDoesNotOutlastItsNotice(t *testing.T) {
+	for announcedTimeout := 2 * minSilenceTimeout; announcedTimeout <= maxSilenceTimeout; announcedTimeout *= 2 {
+		retry := newRetryPolicy()
+		retry.announcedTimeout = announcedTimeout
+		for range 4 * time.Second / media.PartTarget {
+			retry.recordAcknowledgement(min(calculateHeartbeatInterval(announcedTimeout), media.PartTarget) + 10*time.Millisecond)
+		}
+		retry.announcedTimeout = minSilenceTimeout
+		require.Equal(t, minSilenceTimeout, retry.getTimeout(), "after a notice of %v", announcedTimeout)
+	}
+}
