@@ -128,6 +128,7 @@ An independent test paused and starved real origins that wrote ten channels each
 | Three stops of 50 or 200 ms, and a pause 1 s later | Parts were 0.8 and 2.6 s apart, and one host was reported as away | A burst was announced for 2 to 4 s. | It is announced for as long as it has recurred. |
 | The same, 8 s after the notice had ended | The encoder still waited for 2.4 s | It took the slower heartbeats for congestion. | It subtracts them. |
 | One origin of three starved for 15 s | Five channels stayed suspended beside idle peers | They were offered only to peers with fewer writers. | Any peer with spare CPU time and capacity takes them. |
+| All origins paused once for 1.35, 1.45, 1.55 and 1.65 s | 98 gaps with `broadcast.away`, in 120 possible, for hosts that never stopped | Only a loss timer that was 250 ms late showed a pause, and this one had just expired. | The timer runs for at most 0.8 s, so any such pause makes it late. |
 | A deal of 5 s, requested on a suspended channel | 503 with "use of closed network connection", and the deal started 26 s after its request | A bound assumed that a record follows within 2 s. | The bound counts the wait, and a suspended writer refuses the request with its reason. |
 
 ## What remains

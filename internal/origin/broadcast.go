@@ -25,6 +25,8 @@ const (
 	// maxClusterDelay is the delay of a commit, or of the loss timer, from which the cluster and not the host is taken to have
 	// held frames back. The process's sockets may then hold the missing frames.
 	maxClusterDelay = 250 * time.Millisecond
+	// maxTimerDuration makes the timer late by maxClusterDelay in any pause that is long enough to cause a gap.
+	maxTimerDuration = packager.LossTimeout - media.PartTarget - 2*maxClusterDelay
 )
 
 var errBroadcastStopped = errors.New("this origin has stopped writing the channel")
@@ -140,8 +142,10 @@ func (b *broadcast) run() {
 	for {
 		// The deadline moves later with every part. Rearming only for an earlier one saves that timer operation.
 		if deadline := b.deadline(); !deadline.IsZero() && (armedDeadline.IsZero() || deadline.Before(armedDeadline)) {
-			timer.Reset(time.Until(deadline))
-			armedDeadline = deadline
+			now := b.time()
+			duration := min(deadline.Sub(now), maxTimerDuration)
+			timer.Reset(duration)
+			armedDeadline = now.Add(duration)
 		}
 		inputs := b.inputs
 		if len(b.uncommitted) >= maxUncommittedCount {
@@ -153,8 +157,8 @@ func (b *broadcast) run() {
 		case header := <-b.writer.Committed():
 			b.handleCommit(header)
 		case <-timer.C:
+			b.handleTimer(armedDeadline)
 			armedDeadline = time.Time{}
-			b.handleTimer()
 		case call := <-b.calls:
 			call()
 		case <-b.authorizationChecks:
@@ -199,9 +203,13 @@ func (b *broadcast) deadline() time.Time {
 	}
 }
 
-func (b *broadcast) handleTimer() {
-	now, deadline := b.time(), b.deadline()
-	switch {
+// handleTimer takes the time for which the timer was armed, or zero.
+func (b *broadcast) handleTimer(dueTime time.Time) {
+	now := b.time()
+	if !dueTime.IsZero() && now.Sub(dueTime) > maxClusterDelay {
+		b.recordClusterDelay(now)
+	}
+	switch deadline := b.deadline(); {
 	case deadline.IsZero() || now.Before(deadline):
 	case b.isEndCommitted && !b.isUnlisted && b.retention != deletedRetention:
 		// An edge may have listed a part for the first time just now.
@@ -213,8 +221,6 @@ func (b *broadcast) handleTimer() {
 	case !b.packager.HasStarted() || b.packager.IsEnded():
 		b.refuseEncoder(b.newIdleRefusal())
 		b.releaseWriter()
-	case now.Sub(deadline) > maxClusterDelay && !b.packager.IsLossMarked():
-		b.recordClusterDelay(now)
 	default:
 		b.packager.Tick(now)
 		if b.packager.IsEnded() {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/media"
+	"vaselka/internal/origin/packager"
 	"vaselka/internal/transport/memnet"
 )
 
@@ -52,6 +53,24 @@ func TestFramesThatWaitedAtAPausedWriterDoNotMakeTheHostLate(t *testing.T) {
 		channel.waitForRecord(func(record *media.Record) bool { return record.SourceDelay > media.MaxTimelySourceDelay })
 		for _, record := range channel.listRecords() {
 			require.Empty(t, record.Events, "record %v", record.Position)
+		}
+	})
+}
+
+// The loss timer expires shortly before such a pause ends, so its own lateness does not show the pause.
+func TestPauseOfAboutTheLossTimeoutIsNoAbsenceOfTheHost(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		cluster := startCluster(t)
+		channel := cluster.createChannel(t)
+		channel.startHost(0).publishInBackground()
+		channel.waitForKind(media.KindPart)
+		for offset := -media.PartTarget; offset < media.PartTarget; offset += 25 * time.Millisecond {
+			require.NoError(t, cluster.nodes[0].service.PauseBroadcast(channel.name, packager.LossTimeout+offset))
+			time.Sleep(time.Second)
+		}
+		for _, record := range channel.listRecords() {
+			require.Equal(t, media.KindPart, record.Kind, "at %v", record.Position)
 		}
 	})
 }
