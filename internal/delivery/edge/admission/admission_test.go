@@ -105,6 +105,25 @@ func TestEdgeFollowsACutInBandwidth(t *testing.T) {
 	})
 }
 
+func TestOutageOfTheLinkIsNotItsRate(t *testing.T) {
+	forEachSeed(t, Config{WorkerCount: 2}, func(t *testing.T, s *simulation) {
+		s.join(70, 5*time.Second, PriorityNew)
+		s.run(3 * time.Second)
+		s.linkBitrate = 0
+		for range 3 * time.Second / UpdateInterval {
+			for _, player := range s.players {
+				player.socket.RetransmissionCount++
+			}
+			s.step()
+		}
+		s.linkBitrate = 1e12
+		s.run(2 * time.Second)
+		assert.Zero(t, s.join(70, time.Second, PriorityNew))
+		s.run(3 * time.Second)
+		assert.InEpsilon(t, 140*5036e3, s.sentBitrate, 0.01)
+	})
+}
+
 func TestFullLinkIsDetectedAlthoughSomeSocketsEscapeLoss(t *testing.T) {
 	forEachSeed(t, Config{WorkerCount: 16}, func(t *testing.T, s *simulation) {
 		s.linkBitrate, s.hasShortQueue = 400e6, true

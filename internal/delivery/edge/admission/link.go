@@ -93,6 +93,11 @@ func (e *linkEstimator) update(previousTime, now time.Duration, sockets socketSu
 	if sockets.isSample {
 		return
 	}
+	// A link that carries no viewer's playlists is down. Its rate is unknown, and the probe could not multiply its way up from 0.
+	if sockets.deliveredBitrate < typicalOverheadBitrate {
+		e.deliveredBitrates = nil
+		return
+	}
 	e.deliveredBitrates = append(e.deliveredBitrates[max(len(e.deliveredBitrates)-rateCount+1, 0):], sockets.deliveredBitrate)
 	isShared := float64(sockets.congestedCount) >= congestedShare*float64(sockets.count)+chanceSocketCount &&
 		sockets.provenCount == 0 && (isProbing || e.hasSlowedSockets)
