@@ -96,6 +96,8 @@ In the last row, all had resumed within 3 s of the cores' return. In the rows fo
 On idle cores, the longest interval between parts was 596 ms in `origin-pause.yaml` and 735 ms in `writer-partition.yaml`. On two cores, ten pauses of a writer took at most 630 ms before
 and 689 ms after, and ten inbound partitions 897 and 971 ms (one run each).
 
+Three more pairs at `336c9347`, with new seeds and `ladder_kbps`, gave 0, 19.5 and 0.2% before, and 97.1, 96.5 and 97.2% after. Suspensions were not counted.
+
 ## The simulation
 
 `overload_test.go` gives each node a processor with a budget, and charges each task, message, part, handshake and write to etcd. It found that:

@@ -68,3 +68,8 @@ The gate's jobs ran on five cores, beside a busy loop on four of them, or with u
 ## Cost
 
 The gate no longer has the isolation tests, the deployment guide, or any test that requires `bench` or `check` to exit with 0, since all of these include a time target. A change that breaks them is found only by `.ci/extended`.
+
+## The linter's cache
+
+The gate failed in a fresh clone of a commit whose code had just passed in another. The linter's cache is keyed by content but stores absolute paths, and the other clone had been deleted,
+so the exclusions no longer matched. Each run now has its own cache.

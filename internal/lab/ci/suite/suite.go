@@ -67,7 +67,8 @@ func (c Config) ListGate() (Suite, error) {
 			c.newScriptJob("lint/modules", 1, "go mod tidy -diff"),
 			c.newScriptJob("lint/vet", 2, "go vet -tags e2e ./..."),
 			c.newScriptJob("lint/vet-darwin", 4, "GOOS=darwin go vet ./..."),
-			c.newScriptJob("lint/golangci-lint", 4, `"$1"/golangci-lint run`, c.BinaryDirectory),
+			// The linter's cache has absolute paths, so one that another checkout has filled can report that checkout's excluded findings.
+			c.newScriptJob("lint/golangci-lint", 4, `GOLANGCI_LINT_CACHE="$1"/lint-cache "$1"/golangci-lint run`, c.BinaryDirectory),
 			c.newScriptJob("lint/shellcheck", 1, "git grep -lzE '^#!/usr/bin/env bash' | xargs -0 shellcheck"),
 			c.newScriptJob("web", 2, "cd web && npm run check && npm test && npm pack --dry-run ./player ./publisher"),
 			// The README's command, without the race detector.
