@@ -157,7 +157,7 @@ func TestLongVideoPauseInABacklogLosesNoPicture(t *testing.T) {
 	node, channel := cluster.FindNode("ingest-1"), harness.CreateIngestChannel(t, cluster, "shop")
 	movie := harness.PipeThroughFFmpeg(t, "-f lavfi -i testsrc2=size=256x144:rate=30 -f lavfi -i sine"+harness.VideoOptions+
 		` -c:a aac -fps_mode vfr -vf select=not(between(t\,0.5\,13)) -g 250 -tune zerolatency -t 60 -max_interleave_delta 0 -flvflags no_duration_filesize -f flv -`, nil)
-	require.NoError(t, node.Signal(syscall.SIGSTOP))
+	harness.SuspendNode(t, node)
 	var sender sync.WaitGroup
 	t.Cleanup(sender.Wait)
 	sender.Go(func() {

@@ -115,7 +115,7 @@ func TestTranscodedVideoContinuesAfterALongPauseInABacklog(t *testing.T) {
 		" -fps_mode passthrough -c:v libx264 -qp 10 -tune zerolatency -sc_threshold 0 -g 250 -max_interleave_delta 0 -flvflags no_duration_filesize -f flv -", nil)
 	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes(nil))
 	node, current := cluster.FindNode("ingest-1"), recordCounterChannel(t, cluster, "shop")
-	require.NoError(t, node.Signal(syscall.SIGSTOP))
+	harness.SuspendNode(t, node)
 	var sender sync.WaitGroup
 	t.Cleanup(sender.Wait)
 	sender.Go(func() {
