@@ -1,0 +1,67 @@
+// Package objectstore stores named byte strings in a directory or in an S3 bucket.
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/url"
+	"path/filepath"
+	"time"
+)
+
+var (
+	// ErrNotFound is wrapped by the error for a key that has no object.
+	ErrNotFound = errors.New("object not found")
+	// ErrConflict is wrapped by the error of a CompareAndSwap whose object has another version.
+	ErrConflict = errors.New("object has changed")
+)
+
+// Version identifies the content of an object. The empty Version stands for its absence.
+type Version string
+
+// Entry is one result of Store.List.
+type Entry struct {
+	Key        string
+	ModifiedAt time.Time
+}
+
+// Store is safe for concurrent use, also by several processes. Keys are paths with "/". A write is atomic, and durable when it
+// returns. A write that returns any error but ErrConflict may have taken effect, or may still do so.
+type Store interface {
+	Get(ctx context.Context, key string) ([]byte, Version, error)
+	// OpenRange reads size bytes from offset. size is positive.
+	OpenRange(ctx context.Context, key string, offset, size int64) (io.ReadCloser, error)
+	// Put stores the concatenation of slices.
+	Put(ctx context.Context, key string, slices ...[]byte) error
+	// CompareAndSwap stores data if the object has the expected version.
+	CompareAndSwap(ctx context.Context, key string, expected Version, data []byte) (Version, error)
+	// List returns, in ascending order, the objects directly below prefix whose keys follow afterKey. prefix ends with "/".
+	List(ctx context.Context, prefix, afterKey string) iter.Seq2[Entry, error]
+	// Delete succeeds if the key has no object.
+	Delete(ctx context.Context, key string) error
+}
+
+// Open returns the store at file:///DIRECTORY or s3://BUCKET/PREFIX. It sends no request.
+func Open(rawURL string) (Store, error) {
+	parsed, err := url.Parse(rawURL)
+	if err != nil {
+		return nil, fmt.Errorf("archive URL is invalid: %w", errors.Unwrap(err)) // The outer error quotes the URL, which may have a secret.
+	}
+	switch {
+	case parsed.User != nil:
+		return nil, fmt.Errorf("archive URL %q has credentials, expected them in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", parsed.Redacted())
+	case parsed.Scheme == "file" && parsed.Host == "" && filepath.IsAbs(parsed.Path) && parsed.RawQuery == "" && parsed.Fragment == "":
+		return &directoryStore{root: parsed.Path}, nil
+	case parsed.Scheme == "s3" && parsed.Host != "":
+		return openBucket(parsed)
+	}
+	return nil, fmt.Errorf("archive URL is %q, expected file:///ABSOLUTE/DIRECTORY or s3://BUCKET/PREFIX", rawURL)
+}
+
+// FormatDirectoryURL returns the URL of the store in a directory, whose path is absolute.
+func FormatDirectoryURL(directory string) string {
+	return (&url.URL{Scheme: "file", Path: directory}).String()
+}

@@ -1,0 +1,189 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vaselka/internal/archive/objectstore"
+	"vaselka/internal/media"
+)
+
+// Recording is one state of a recording. It is immutable, and safe for concurrent use.
+type Recording struct {
+	ID RecordingID
+	Summary
+	// FirstNumber is that of the oldest segment that has not expired.
+	FirstNumber uint64
+
+	archive *Archive
+	version objectstore.Version
+	root    page
+	// cuePages are the ObjectIDs of the cues that have left root, oldest first.
+	cuePages []uint64
+}
+
+// GetEndNumber returns the number that the next segment will have.
+func (r *Recording) GetEndNumber() uint64 {
+	if last := r.getLastSegment(); last != nil {
+		return last.Number + 1
+	}
+	return r.FirstNumber
+}
+
+// HasMedia reports whether the recording has anything to play.
+func (r *Recording) HasMedia() bool { return len(r.Ladder) > 0 && r.FirstNumber < r.GetEndNumber() }
+
+// Segments returns the segments whose numbers are in [firstNumber, endNumber), in order. An error is the last element.
+func (r *Recording) Segments(ctx context.Context, firstNumber, endNumber uint64) iter.Seq2[*Segment, error] {
+	return r.selectSegments(ctx, func(s span) bool { return s.endNumber > firstNumber && s.firstNumber < endNumber })
+}
+
+// FindSegment returns the segment with the given number.
+func (r *Recording) FindSegment(ctx context.Context, number uint64) (*Segment, error) {
+	for segment, err := range r.Segments(ctx, number, number+1) {
+		return segment, err
+	}
+	return nil, fmt.Errorf("recording %v has no segment %d: %w", r.ID, number, ErrNotFound)
+}
+
+// FindNumbers returns the smallest range of numbers that has every segment which overlaps [startDate, endDate). A zero date is
+// no limit. The range is empty if no segment overlaps. It reads at most two pages per level of the index.
+func (r *Recording) FindNumbers(ctx context.Context, startDate, endDate time.Time) (firstNumber, endNumber uint64, err error) {
+	overlaps := func(s span) bool {
+		return s.endDate.After(startDate) && (endDate.IsZero() || s.startDate.Before(endDate))
+	}
+	first, err := r.findOutermost(ctx, &r.root, overlaps, false)
+	if err != nil || first == nil {
+		return 0, 0, err
+	}
+	last, err := r.findOutermost(ctx, &r.root, overlaps, true)
+	if err != nil {
+		return 0, 0, err
+	}
+	return first.Number, last.Number + 1, nil
+}
+
+// findOutermost returns the first or last segment below parent that matches, or nil.
+func (r *Recording) findOutermost(ctx context.Context, parent *page, matches func(span) bool, isLast bool) (*Segment, error) {
+	count := len(parent.children) + len(parent.segments)
+	for step := range count {
+		index := step
+		if isLast {
+			index = count - 1 - step
+		}
+		if index >= len(parent.children) {
+			if segment := parent.segments[index-len(parent.children)]; matches(segment.getSpan()) {
+				return segment, nil
+			}
+		} else if reference := parent.children[index]; matches(reference.span) {
+			child, err := r.archive.readPage(ctx, r.ID, reference.object)
+			if err != nil {
+				return nil, err
+			}
+			if segment, err := r.findOutermost(ctx, child, matches, isLast); segment != nil || err != nil {
+				return segment, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (r *Recording) selectSegments(ctx context.Context, matches func(span) bool) iter.Seq2[*Segment, error] {
+	return func(yield func(*Segment, error) bool) { r.visitSegments(ctx, &r.root, matches, yield) }
+}
+
+func (r *Recording) visitSegments(ctx context.Context, parent *page, matches func(span) bool, yield func(*Segment, error) bool) bool {
+	var objects []uint64
+	for _, reference := range parent.children {
+		if matches(reference.span) {
+			objects = append(objects, uint64(reference.object))
+		}
+	}
+	for child, err := range r.readPages(ctx, objects) {
+		if err != nil {
+			yield(nil, err)
+			return false
+		}
+		if !r.visitSegments(ctx, child, matches, yield) {
+			return false
+		}
+	}
+	for _, segment := range parent.segments {
+		if matches(segment.getSpan()) && !yield(segment, nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// readPages returns the pages in order, and reads up to maxChildCount of them at once.
+func (r *Recording) readPages(ctx context.Context, objects []uint64) iter.Seq2[*page, error] {
+	return func(yield func(*page, error) bool) {
+		for batch := range slices.Chunk(objects, maxChildCount) {
+			var group errgroup.Group
+			pages := make([]*page, len(batch))
+			for index, object := range batch {
+				group.Go(func() (err error) {
+					pages[index], err = r.archive.readPage(ctx, r.ID, ObjectID(object))
+					return err
+				})
+			}
+			if err := group.Wait(); err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, read := range pages {
+				if !yield(read, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ListCues returns every revision of every cue in its newest state, in the order of their start dates.
+func (r *Recording) ListCues(ctx context.Context) ([]media.Cue, error) {
+	var set cueSet
+	for cuePage, err := range r.readPages(ctx, r.cuePages) {
+		if err != nil {
+			return nil, err
+		}
+		set.add(cuePage.cues)
+	}
+	set.add(r.root.cues)
+	slices.SortStableFunc(set.cues, func(a, b media.Cue) int { return a.StartDate.Compare(b.StartDate) })
+	return set.cues, nil
+}
+
+// cueSet has the newest state of each revision. A revision changes at most once, when it ends early.
+type cueSet struct {
+	cues    []media.Cue
+	indexes map[cueKey]int
+}
+
+type cueKey struct {
+	id       string
+	revision int
+	// startMicroseconds separates the cues of an encoder that uses an ID again.
+	startMicroseconds int64
+}
+
+func (s *cueSet) add(cues []media.Cue) {
+	for _, cue := range cues {
+		if s.indexes == nil {
+			s.indexes = map[cueKey]int{}
+		}
+		cue.Tracking = media.CueTracking{}
+		key := cueKey{cue.ID, cue.Revision, cue.StartDate.UnixMicro()}
+		if index, isKnown := s.indexes[key]; !isKnown {
+			s.indexes[key], s.cues = len(s.cues), append(s.cues, cue)
+		} else if s.cues[index].EndReason == "" {
+			s.cues[index] = cue
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package archive_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/archive/archivetest"
+	"vaselka/internal/media"
+	"vaselka/internal/media/mediatest"
+)
+
+var testID = archive.RecordingID{ChannelID: 7, BroadcastID: 9}
+
+func buildLog(segmentCount int) *mediatest.Log {
+	log := mediatest.NewLog(testID.BroadcastID, 100)
+	log.AppendParts(5 * segmentCount)
+	return log
+}
+
+func getDate(seconds float64) time.Time {
+	return mediatest.StartDate.Add(time.Duration(seconds * float64(time.Second)))
+}
+
+func listSegments(t *testing.T, recording *archive.Recording) (segments []*archive.Segment) {
+	for segment, err := range recording.Segments(t.Context(), 0, math.MaxUint64) {
+		require.NoError(t, err)
+		require.Equal(t, recording.FirstNumber+uint64(len(segments)), segment.Number)
+		segments = append(segments, segment)
+	}
+	return segments
+}
+
+// requireMedia checks that the rung has the five parts of mediatest.Log.
+func requireMedia(t *testing.T, source *archive.Archive, segment *archive.Segment, rungName string) {
+	t.Helper()
+	var expected []byte
+	for part := range 5 {
+		expected = fmt.Appendf(expected, "%v/%s/%d.%d", segment.Timeline, rungName, segment.Sequence, part)
+	}
+	actual, err := source.ReadMedia(t.Context(), testID, segment.FindExtent(rungName))
+	require.NoError(t, err)
+	require.Equal(t, string(expected), string(actual))
+	require.Equal(t, "init "+rungName, string(segment.FindInitSection(rungName)))
+}
+
+func TestLongRecordingIsFoundByDateAndNumber(t *testing.T) {
+	const segmentCount = 9000 // The index has two levels from 8,193 segments on.
+	written, url := archivetest.Open(t)
+	log := buildLog(segmentCount)
+	log.AppendEnd()
+	archivetest.Write(t, written, testID, "shop", log.Records)
+
+	reopened, err := archive.Open(url)
+	require.NoError(t, err)
+	recording, err := reopened.ReadRecording(t.Context(), testID)
+	require.NoError(t, err)
+	require.True(t, recording.IsEnded)
+	require.Equal(t, mediatest.Ladder, recording.Ladder)
+	require.Equal(t, getDate(segmentCount), recording.EndDate)
+	require.Equal(t, segmentCount*time.Second, recording.SumUsage(time.Time{}, time.Time{}).Duration)
+	require.Equal(t, time.Hour, recording.SumUsage(getDate(3600), getDate(7200)).Duration)
+	require.Len(t, listSegments(t, recording), segmentCount)
+	for _, number := range []uint64{0, 255, 256, 8191, 8192, 8990} {
+		first, end, err := recording.FindNumbers(t.Context(), getDate(float64(number)+0.5), getDate(float64(number)+3))
+		require.NoError(t, err)
+		require.Equal(t, []uint64{number, number + 3}, []uint64{first, end})
+		segment, err := recording.FindSegment(t.Context(), number)
+		require.NoError(t, err)
+		requireMedia(t, reopened, segment, "480p")
+	}
+	first, end, err := recording.FindNumbers(t.Context(), getDate(segmentCount), time.Time{})
+	require.NoError(t, err)
+	require.Equal(t, first, end)
+}
+
+func TestMissingSegmentsAreMarkedAndFilledInPlace(t *testing.T) {
+	destination, _ := archivetest.Open(t)
+	records := buildLog(600).Records
+	archivetest.Write(t, destination, testID, "shop", records[10:50])
+	recording := archivetest.Write(t, destination, testID, "shop", records[100:])
+	require.Equal(t, 12, recording.MissingSegmentCount)
+	for number, segment := range listSegments(t, recording) {
+		require.Equal(t, number < 2 || number >= 10 && number < 20, segment.IsMissing)
+		require.Equal(t, getDate(float64(number)), segment.Date)
+	}
+
+	recording = archivetest.Write(t, destination, testID, "shop", records)
+	require.Zero(t, recording.MissingSegmentCount)
+	require.Equal(t, 600*time.Second, recording.SumUsage(time.Time{}, time.Time{}).Duration)
+	for _, segment := range listSegments(t, recording) {
+		require.Equal(t, segment.Number+100, segment.Sequence)
+		requireMedia(t, destination, segment, "240p")
+	}
+}
+
+func TestStaleWriterAddsNothingTwice(t *testing.T) {
+	destination, _ := archivetest.Open(t)
+	records := buildLog(9).Records
+	stale := archivetest.Write(t, destination, testID, "shop", records[:15])
+	archivetest.Write(t, destination, testID, "shop", records[15:30])
+	recording, err := stale.Append(t.Context(), archive.BuildBatch("shop", records[15:]))
+	require.NoError(t, err)
+	require.Equal(t, 9*time.Second, recording.SumUsage(time.Time{}, time.Time{}).Duration)
+	require.Len(t, listSegments(t, recording), 9)
+}
+
+func TestEveryCueRevisionIsKept(t *testing.T) {
+	destination, _ := archivetest.Open(t)
+	records := buildLog(1000).Records
+	var expected []media.Cue
+	for index := 0; index < len(records); index += 5 {
+		cue := media.Cue{ID: fmt.Sprint("deal-", index/10), Revision: 1 + index/5%2, StartDate: records[index].CaptureDate, Duration: time.Minute}
+		records[index].Cues = []media.Cue{cue}
+		cue.EndDate, cue.EndReason = records[index+1].CaptureDate, media.CueSoldOut
+		records[index+1].Cues, expected = []media.Cue{cue}, append(expected, cue)
+	}
+	actual, err := archivetest.Write(t, destination, testID, "shop", records).ListCues(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

@@ -1,0 +1,74 @@
+package archive
+
+import (
+	"time"
+
+	"vaselka/internal/media"
+)
+
+// Format is what the segments between two changes of the ladder or the init sections share.
+type Format struct {
+	// InitID is media.Header.InitID.
+	InitID uint64
+	// Ladder has every rung of the broadcast, recorded or not. InitSections is parallel to it.
+	Ladder       media.Ladder
+	InitSections [][]byte
+}
+
+// Extent locates one rung of a segment, which is the concatenation of its parts.
+type Extent struct {
+	Object ObjectID
+	// Size is 0 if the recording has no media for the rung.
+	Offset, Size int
+	// Checksum is the CRC-32C of the bytes.
+	Checksum uint32
+	// IsIndependent reports that the bytes start with a keyframe.
+	IsIndependent bool
+}
+
+// Segment is one segment of the live playlists. It is shared between readers, and must not be modified.
+type Segment struct {
+	// Number counts the segments of the recording from 0, across timelines. It never changes.
+	Number uint64
+	// Timeline, Sequence and DiscontinuityCount are those of the live playlists.
+	Timeline           media.TimelineID
+	Sequence           uint64
+	DiscontinuityCount uint64
+	// Date is the capture date. It can be before the dates of the gaps that directly precede the segment.
+	Date time.Time
+	// MediaTime and Duration are in ticks of media.Timescale.
+	MediaTime, Duration int64
+	// IsMissing marks a gap that the broadcast did not have: no archiver has delivered the segment. Its times are estimates, and a
+	// later state of the recording can have the segment instead.
+	IsMissing bool
+	Format    *Format
+	// Extents is parallel to Format.Ladder, or is empty if the segment has no media.
+	Extents []Extent
+
+	// firstIndex and recordCount give the range of media.Header.Index. They are 0 if IsMissing.
+	firstIndex, recordCount uint64
+}
+
+// GetEndDate returns the date at which the segment ends.
+func (s *Segment) GetEndDate() time.Time { return s.Date.Add(media.TicksToDuration(s.Duration)) }
+
+// FindExtent returns the extent of the named rung. Its Size is 0 if the segment is a gap on that rung.
+func (s *Segment) FindExtent(rungName string) Extent {
+	if index := s.Format.Ladder.FindRung(rungName); index >= 0 && index < len(s.Extents) {
+		return s.Extents[index]
+	}
+	return Extent{}
+}
+
+// FindInitSection returns the init section of the named rung, or nil.
+func (s *Segment) FindInitSection(rungName string) []byte {
+	if index := s.Format.Ladder.FindRung(rungName); index >= 0 && index < len(s.Format.InitSections) {
+		return s.Format.InitSections[index]
+	}
+	return nil
+}
+
+// FollowsDiscontinuity reports whether a playlist needs EXT-X-DISCONTINUITY between previous and s.
+func (s *Segment) FollowsDiscontinuity(previous *Segment) bool {
+	return s.Timeline != previous.Timeline || s.DiscontinuityCount != previous.DiscontinuityCount
+}

@@ -1,0 +1,151 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"vaselka/internal/archive/objectstore"
+	"vaselka/internal/media"
+)
+
+// These bound the root, which is written with every change, at about 40 kB. The index of 12 hours has two levels below it.
+const (
+	maxSegmentCount = 256
+	maxChildCount   = 32
+	maxRootCueSize  = 16 << 10
+)
+
+// errUnchanged is returned by the function of update that has nothing to change.
+var errUnchanged = errors.New("the recording needs no change")
+
+// ReadOrCreateRecording is ReadRecording, but returns an empty recording instead of ErrNotFound. Its first change stores it.
+func (a *Archive) ReadOrCreateRecording(ctx context.Context, id RecordingID) (*Recording, error) {
+	recording, err := a.ReadRecording(ctx, id)
+	if errors.Is(err, ErrNotFound) {
+		return &Recording{ID: id, archive: a}, nil
+	}
+	return recording, err
+}
+
+// update has modify change a copy of r, and stores it. If the stored state is no longer r, it starts again from that state.
+func (r *Recording) update(ctx context.Context, modify func(next *Recording) error) (*Recording, error) {
+	for {
+		next := *r
+		next.Ladder, next.HourlyUsage, next.cuePages = slices.Clone(r.Ladder), slices.Clone(r.HourlyUsage), slices.Clone(r.cuePages)
+		next.root = page{slices.Clone(r.root.children), slices.Clone(r.root.segments), slices.Clone(r.root.cues)}
+		next.Revision++
+		err := modify(&next)
+		if errors.Is(err, errUnchanged) {
+			return r, nil
+		} else if err == nil {
+			err = next.writeRoot(ctx)
+		}
+		if err == nil {
+			return &next, nil
+		} else if !errors.Is(err, objectstore.ErrConflict) {
+			return nil, err
+		}
+		if r, err = r.archive.ReadOrCreateRecording(ctx, r.ID); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (r *Recording) writeRoot(ctx context.Context) (err error) {
+	if err := r.shrinkRoot(ctx); err != nil {
+		return err
+	}
+	r.version, err = r.archive.store.CompareAndSwap(ctx, r.ID.getRootKey(), r.version, encodeObject(r.visitFields))
+	return err
+}
+
+// shrinkRoot moves what exceeds the root's bounds to new pages. The newest segment stays in the root.
+func (r *Recording) shrinkRoot(ctx context.Context) error {
+	addChild := func(child *page, level int) error {
+		object, err := r.archive.writePage(ctx, r.ID, child)
+		r.root.children = append(r.root.children, pageReference{object: object, level: level, span: child.getSpan()})
+		return err
+	}
+	for len(r.root.segments) > maxSegmentCount {
+		if err := addChild(&page{segments: r.root.segments[:maxSegmentCount]}, 0); err != nil {
+			return err
+		}
+		r.root.segments = r.root.segments[maxSegmentCount:]
+		// Levels never rise from one child to the next, so the last children have one level if the outer two of them have.
+		for start := len(r.root.children) - maxChildCount; start >= 0; start = len(r.root.children) - maxChildCount {
+			children := slices.Clone(r.root.children[start:])
+			if children[0].level != children[maxChildCount-1].level {
+				break
+			}
+			r.root.children = r.root.children[:start]
+			if err := addChild(&page{children: children}, children[0].level+1); err != nil {
+				return err
+			}
+		}
+	}
+	return r.moveEndedCues(ctx)
+}
+
+// moveEndedCues leaves in the root the cues that new records still carry.
+func (r *Recording) moveEndedCues(ctx context.Context) error {
+	var recent, ended []media.Cue
+	endedSize := 0
+	for _, cue := range r.root.cues {
+		if r.EndDate.Sub(cue.EffectiveEndDate()) < 2*media.Retention {
+			recent = append(recent, cue)
+		} else {
+			const encodingOverhead = 32
+			ended, endedSize = append(ended, cue), endedSize+cue.MeasureText()+encodingOverhead
+		}
+	}
+	if endedSize <= maxRootCueSize {
+		return nil
+	}
+	object, err := r.archive.writePage(ctx, r.ID, &page{cues: ended})
+	r.root.cues, r.cuePages = recent, append(r.cuePages, uint64(object))
+	return err
+}
+
+// rewriteSegments replaces the matching segments below parent, which it modifies, and writes each changed page as a new object.
+// replace receives the matching segments of one page, sets the elements that it changes, and sets those that it removes to nil.
+func (r *Recording) rewriteSegments(ctx context.Context, parent *page, matches func(span) bool, replace func([]*Segment) error) (isChanged bool, err error) {
+	var children []pageReference
+	for _, reference := range parent.children {
+		if matches(reference.span) {
+			stored, err := r.archive.readPage(ctx, r.ID, reference.object)
+			if err != nil {
+				return false, err
+			}
+			child := &page{children: stored.children, segments: slices.Clone(stored.segments)}
+			isChildChanged, err := r.rewriteSegments(ctx, child, matches, replace)
+			if err != nil {
+				return false, err
+			}
+			if isChanged = isChanged || isChildChanged; len(child.children)+len(child.segments) == 0 {
+				continue
+			}
+			if reference.span = child.getSpan(); isChildChanged {
+				if reference.object, err = r.archive.writePage(ctx, r.ID, child); err != nil {
+					return false, err
+				}
+			}
+		}
+		children = append(children, reference)
+	}
+	parent.children = children
+	isMatching := func(segment *Segment) bool { return matches(segment.getSpan()) }
+	start := slices.IndexFunc(parent.segments, isMatching)
+	if start < 0 {
+		return isChanged, nil
+	}
+	end := start + 1
+	for end < len(parent.segments) && isMatching(parent.segments[end]) {
+		end++
+	}
+	previous := slices.Clone(parent.segments)
+	err = replace(parent.segments[start:end])
+	isChanged = isChanged || !slices.Equal(previous, parent.segments)
+	parent.segments = slices.DeleteFunc(parent.segments, func(segment *Segment) bool { return segment == nil })
+	return isChanged, err
+}
