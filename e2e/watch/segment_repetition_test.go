@@ -28,13 +28,10 @@ func TestNativeClientRepeatsNoSegmentOfAlmostASecond(t *testing.T) {
 	require.Zero(t, countRepeatedSegments(t, 30.3, 3), "count of segments that were loaded again")
 }
 
-func TestKnownIssueNativeClientRepeatsAShortSegment(t *testing.T) {
+//ci:extended it stalls the host 15 times
+func TestNativeClientRepeatsNoShortSegment(t *testing.T) {
 	t.Parallel()
-	var violation error
-	if repeatCount := countRepeatedSegments(t, 33, 15); repeatCount > 0 {
-		violation = fmt.Errorf("%d segments were loaded again, expected none", repeatCount)
-	}
-	harness.ExpectKnownIssue(t, "MEDIA-282", violation)
+	require.Zero(t, countRepeatedSegments(t, 33, 15), "count of segments that were loaded again")
 }
 
 // countRepeatedSegments plays segments of 30 frames with Chromium's own client, and stalls their host until one is loaded again.
@@ -50,16 +47,20 @@ func countRepeatedSegments(t *testing.T, frameRate float64, maxStallCount int) i
 		return nil
 	}
 	var requestedPaths sync.Map
-	var repeatCount atomic.Int32
+	var segmentCount, repeatCount atomic.Int32
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/" {
 			_, _ = fmt.Fprint(writer, `<!doctype html><video muted autoplay src="144p.m3u8"></video>`)
 			return
 		}
-		if _, isRepeated := requestedPaths.LoadOrStore(request.URL.Path, nil); isRepeated && strings.HasSuffix(request.URL.Path, ".m4s") {
-			repeatCount.Add(1)
+		if strings.HasSuffix(request.URL.Path, ".m4s") {
+			segmentCount.Add(1)
+			if _, isRepeated := requestedPaths.LoadOrStore(request.URL.Path, nil); isRepeated {
+				repeatCount.Add(1)
+			}
 		}
-		clear(request.Header)
+		request.Header.Set("Accept-Encoding", strings.TrimPrefix(request.Header.Get("Accept-Encoding"), "gzip, "))
+		request.Header.Del("Range")
 		forwarder.ServeHTTP(writer, request)
 	}))
 	t.Cleanup(proxy.Close)
@@ -74,5 +75,6 @@ func countRepeatedSegments(t *testing.T, frameRate float64, maxStallCount int) i
 		time.Sleep(1100 * time.Millisecond)
 		require.NoError(t, host.Command.Process.Signal(syscall.SIGCONT))
 	}
+	require.Greater(t, int(segmentCount.Load()), 3, "count of requests for segments")
 	return repeatCount.Load()
 }

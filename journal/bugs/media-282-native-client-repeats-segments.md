@@ -1,4 +1,4 @@
-# MEDIA-282: Chromium's own HLS client repeats segments (open)
+# MEDIA-282: Chromium's own HLS client repeats segments
 
 **Found by** an independent test of the clients.
 
@@ -17,10 +17,14 @@ It was not kept, for these reasons, which follow from the code:
 **Rejected.** Playlists without dates would make the client use sequence numbers, but deals need the dates, and other players in the same browser share its user agent and caches.
 Holding a reload until the next segment would exceed the deadline of 600 ms. Listing each segment as at least 1 s would contradict its parts.
 
-**Test.** `TestKnownIssueNativeClientRepeatsSegmentsOfUnderASecond`.
+**Test.** `TestNativeClientRepeatsNoShortSegment`.
 
 **Fix for video that passes through.** A segment of at least 0.95 s is listed as 1 s. Its last part takes the padding, and its last frame becomes a part of its own if that would exceed 200 ms, so segments and parts agree.
 Padding each part to 200 ms failed at 31.25 frames/s, and changed the parts of 24 frames/s. Shorter segments, as at a scene cut, can still be loaded twice.
 
 **Regression.** The padding first applied to any segment of 0.95 s. A broadcast that ended after 29 frames then listed a part of five frames as 200 ms, which the checker of
 `scenarios/faults/etcd-outage.yaml` reported as a missing frame. The padding is now shorter than a frame (`TestSegmentThatLacksAWholeFrameIsNotPadded`).
+
+**Fix for all segments.** The rejection of playlists without dates rested on a wrong guess: that the client cannot be told from a script in the same browser. Its
+requests end `Accept-Encoding` with `identity;q=1, *;q=0`, which no script can set. It makes only plain requests, whose responses are `no-store` and vary on that field. It
+now gets playlists without dates and cues, which it never exposed to a page, and continues by sequence number. The padding stays for proxies that rewrite the field.

@@ -25,6 +25,7 @@ const (
 	variantBlocking
 	variantDelta
 	variantCompact
+	variantUndated
 	variantCount = 1 << iota
 )
 
@@ -170,6 +171,9 @@ func (s *playlistSource) render() []byte {
 	playlist := buildPlaylist(s.set.records, s.rung)
 	for index := range playlist.RenditionReports { // Players compare these URIs with those of the multivariant playlist.
 		playlist.RenditionReports[index].URI += hls.FormatStreamQuery(s.streamID)
+	}
+	if s.variant&variantUndated != 0 {
+		playlist.OmitsDates, playlist.Cues = true, nil
 	}
 	if s.variant&variantDelta != 0 {
 		return playlist.RenderDelta()

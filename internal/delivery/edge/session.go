@@ -146,6 +146,8 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		pending.variant, pending.streamID = pending.variant|parsedQuery.skipVariant, parsedQuery.streamID
 		if parsedQuery.isBlocking {
 			pending.variant, pending.target = pending.variant|variantBlocking, parsedQuery.target
+		} else if frontend.IsChromiumMediaLoader(request) {
+			pending.variant |= variantUndated
 		}
 	}
 	pending.deadline = request.EarliestArrival.Add(pending.hold(s.shard.stalls.blockingHold()))

@@ -25,6 +25,8 @@ type MediaPlaylist struct {
 	HasIndependentSegments bool
 	// Segments have consecutive sequence numbers. The last one may be in progress.
 	Segments []Segment
+	// OmitsDates leaves out EXT-X-PROGRAM-DATE-TIME. Cues must then be empty.
+	OmitsDates bool
 	// Cues holds every revision that runs or overlaps a listed segment.
 	Cues []media.Cue
 	// LadderChangeSequence is the newest segment whose rungs differ from the previous listed segment's in a name or a

@@ -33,7 +33,7 @@ func (p *MediaPlaylist) Render() []byte {
 	}
 	text := p.appendHead(make([]byte, 0, lineCount*typicalLineSize), previous)
 	for index := range p.Segments {
-		text, previous = appendSegment(text, &p.Segments[index], previous), &p.Segments[index]
+		text, previous = p.appendSegment(text, &p.Segments[index], previous), &p.Segments[index]
 	}
 	for _, cue := range p.Cues {
 		text = appendCue(text, cue)
@@ -92,7 +92,7 @@ func (p *MediaPlaylist) appendSourceDelay(text []byte) []byte {
 	return append(text, '\n')
 }
 
-func appendSegment(text []byte, segment, previous *Segment) []byte {
+func (p *MediaPlaylist) appendSegment(text []byte, segment, previous *Segment) []byte {
 	for count := previous.DiscontinuityCount; count < segment.DiscontinuityCount; count++ {
 		text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 	}
@@ -105,7 +105,9 @@ func appendSegment(text []byte, segment, previous *Segment) []byte {
 	if segment.IsOtherDependent {
 		text = append(text, "#EXT-X-VASELKA-OTHER-DEPENDENT\n"...)
 	}
-	text = append(segment.Date.UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), dateLayout), '\n')
+	if !p.OmitsDates {
+		text = append(segment.Date.UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), dateLayout), '\n')
+	}
 	for _, part := range segment.Parts {
 		text = appendPart(text, part)
 	}
