@@ -4,57 +4,63 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
 )
 
 // maxViewerCount keeps the sum of any reports from overflowing.
 const maxViewerCount = 1 << 24
 
-// audience counts a channel's viewers at this node and below it. The counts travel with the barriers.
+// demand describes a channel's viewers at a node and below it. It travels with the barriers.
+type demand struct {
+	viewerCount int
+	// watchedRungs are those that edges hold leases for, with the lowest. It is empty if no edge subscribes.
+	watchedRungs media.RungSet
+}
+
+// audience holds the sources of a channel's demand.
 type audience struct {
 	ownCount atomic.Int64
-	children []childAudience
+	children []childDemand
 }
 
-type childAudience struct {
-	child       link
-	viewerCount int
-	reportedAt  time.Duration
+type childDemand struct {
+	demand
+	child      link
+	reportedAt time.Duration
 }
 
-func (a *audience) countViewers(now time.Duration) int {
-	a.children = slices.DeleteFunc(a.children, func(reported childAudience) bool { return now-reported.reportedAt > barrierTimeout })
-	count := int(a.ownCount.Load())
-	for _, reported := range a.children {
-		count += reported.viewerCount
+func (t *tree) sumDemand(now time.Duration, state *channel) demand {
+	a := &state.audience
+	a.children = slices.DeleteFunc(a.children, func(reported childDemand) bool { return now-reported.reportedAt > barrierTimeout })
+	total := demand{viewerCount: int(a.ownCount.Load())}
+	if t.self.Role == topology.RoleEdge {
+		total.watchedRungs = state.selectLeasedRungs(now)
 	}
-	return count
+	for _, reported := range a.children {
+		total.viewerCount += reported.viewerCount
+		total.watchedRungs |= reported.watchedRungs
+	}
+	return total
 }
 
-func (a *audience) recordChild(reported childAudience) {
-	if index := slices.IndexFunc(a.children, func(known childAudience) bool { return known.child == reported.child }); index >= 0 {
+func (a *audience) recordChild(reported childDemand) {
+	if index := slices.IndexFunc(a.children, func(known childDemand) bool { return known.child == reported.child }); index >= 0 {
 		a.children[index] = reported
-	} else if reported.viewerCount > 0 {
+	} else if reported.demand != (demand{}) {
 		a.children = append(a.children, reported)
 	}
 }
 
-func (t *tree) listViewerCounts(now time.Duration, names []string) []uint64 {
-	counts := make([]uint64, len(names))
-	for index, name := range names {
-		counts[index] = uint64(t.channels[name].audience.countViewers(now))
-	}
-	return counts
-}
-
-// recordViewerCounts returns the total of each channel of a child's barrier.
-func (t *tree) recordViewerCounts(now time.Duration, child link, request message) []int {
-	totals := make([]int, len(request.channels))
-	for index, name := range request.channels[:min(len(totals), len(request.viewerCounts))] {
-		totals[index] = int(min(request.viewerCounts[index], maxViewerCount))
-		if state := t.channels[name]; state != nil {
-			state.audience.recordChild(childAudience{child, totals[index], now})
-			totals[index] = state.audience.countViewers(now)
+// recordDemands replaces the demand of each channel of a child's barrier with the total of all children.
+func (t *tree) recordDemands(now time.Duration, child link, request message) {
+	for index := range request.queries {
+		query := &request.queries[index]
+		query.viewerCount = min(query.viewerCount, maxViewerCount)
+		if state := t.channels[query.channel]; state != nil {
+			state.audience.recordChild(childDemand{query.demand, child, now})
+			query.demand = t.sumDemand(now, state)
 		}
 	}
-	return totals
 }

@@ -43,8 +43,12 @@ func (t *tree) selectLiveRungs(now time.Duration, state *channel) media.RungSet 
 	if t.self.Role != topology.RoleEdge {
 		return media.AllRungs
 	}
+	return state.selectLeasedRungs(now)
+}
+
+func (c *channel) selectLeasedRungs(now time.Duration) media.RungSet {
 	rungs := lowestRung
-	for index, expiresAt := range state.rungLeases {
+	for index, expiresAt := range c.rungLeases {
 		if now < expiresAt {
 			rungs |= 1 << index
 		}

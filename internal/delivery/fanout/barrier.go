@@ -48,23 +48,23 @@ type barrierWaiter struct {
 
 // barrierBatches collects one request per parent, in order of first use.
 type barrierBatches struct {
-	parents  []*parent
-	channels map[*parent][]string
+	parents []*parent
+	queries map[*parent][]barrierQuery
 }
 
-func (b *barrierBatches) add(target *parent, channel string) {
-	channels := b.channels[target]
-	if len(channels) == 0 {
+func (b *barrierBatches) add(target *parent, query barrierQuery) {
+	queries := b.queries[target]
+	if len(queries) == 0 {
 		b.parents = append(b.parents, target)
 	}
-	if len(channels) == 0 || channels[len(channels)-1] != channel {
-		b.channels[target] = append(channels, channel)
+	if len(queries) == 0 || queries[len(queries)-1].channel != query.channel {
+		b.queries[target] = append(queries, query)
 	}
 }
 
 func (t *tree) addBarrierWaiters(now time.Duration, child link, request message) {
-	for _, name := range request.channels {
-		state := t.useChannel(now, name)
+	for _, query := range request.queries {
+		state := t.useChannel(now, query.channel)
 		state.barrierWaiters = append(state.barrierWaiters, barrierWaiter{child, request.barrierStart, now})
 		t.setTimer(state, max(now, t.schedule.nextForwardingAt))
 	}
@@ -73,18 +73,18 @@ func (t *tree) addBarrierWaiters(now time.Duration, child link, request message)
 // sendBarriers sends the periodic barriers, the children's barriers and the probes that are due.
 func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDue bool) {
 	isForwardingDue := now >= t.schedule.nextForwardingAt
-	batches := barrierBatches{channels: map[*parent][]string{}}
+	batches := barrierBatches{queries: map[*parent][]barrierQuery{}}
 	for _, state := range channels {
 		t.updateLiveRungs(now, state)
 		probeTargets := t.advanceRoute(now, state)
 		for _, node := range probeTargets {
 			state.search.lastProbed = t.useParent(now, node)
-			batches.add(state.search.lastProbed, state.name)
+			batches.add(state.search.lastProbed, barrierQuery{state.name, t.sumDemand(now, state)})
 		}
 		hasNewWaiters := state.updateBarrierWaiters(now)
 		isDue := isPeriodicDue && (!state.isSuspended || now-state.lastBarrierAt >= suspendedBarrierInterval) || len(probeTargets) > 0 || hasNewWaiters && isForwardingDue
 		if isDue && state.route.parent != nil {
-			batches.add(state.route.parent, state.name)
+			batches.add(state.route.parent, barrierQuery{state.name, t.sumDemand(now, state)})
 		}
 		if isDue {
 			state.lastBarrierAt = now
@@ -99,8 +99,7 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDu
 	}
 	for _, target := range batches.parents {
 		target.lastUsedAt = now
-		names := batches.channels[target]
-		target.link.send(message{messageType: typeBarrierRequest, barrierStart: now, channels: names, viewerCounts: t.listViewerCounts(now, names)})
+		target.link.send(message{messageType: typeBarrierRequest, barrierStart: now, queries: batches.queries[target]})
 	}
 }
 
@@ -246,9 +245,9 @@ func (c *channel) applyCheckpoints() (isAdvanced bool) {
 // startRootBarrier returns the function that sends a Source's results to the child that asked for a barrier. The
 // function may be called from any goroutine.
 func (t *tree) startRootBarrier(child link, request message) func(channel string, confirmation partlog.Confirmation) {
-	acceptsEdge := make(map[string]bool, len(request.channels))
-	for _, name := range request.channels {
-		acceptsEdge[name] = t.canAcceptEdge(name, subscriptionRequest{})
+	acceptsEdge := make(map[string]bool, len(request.queries))
+	for _, query := range request.queries {
+		acceptsEdge[query.channel] = t.canAcceptEdge(query.channel, subscriptionRequest{})
 	}
 	return func(channel string, confirmation partlog.Confirmation) {
 		if confirmation.Status != partlog.BarrierMoved {

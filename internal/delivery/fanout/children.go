@@ -42,7 +42,7 @@ func (t *tree) handleChildMessage(now time.Duration, child link, received messag
 		t.answerFetch(child, received)
 	case typeBarrierRequest:
 		t.addBarrierWaiters(now, child, received)
-		t.recordViewerCounts(now, child, received)
+		t.recordDemands(now, child, received)
 	}
 }
 

@@ -131,10 +131,19 @@ func (n *Node) handleChildMessage(child link, received message) {
 	}
 	// The source is called without the lock, because it may hold its own while it calls Publish.
 	var reply func(string, partlog.Confirmation)
-	var viewerCounts []int
 	n.update(func(tree *tree, now time.Duration) {
-		reply, viewerCounts = tree.startRootBarrier(child, received), tree.recordViewerCounts(now, child, received)
+		reply = tree.startRootBarrier(child, received)
+		tree.recordDemands(now, child, received)
 	})
-	n.config.Source.Confirm(received.channels, reply)
-	n.config.Source.ObserveViewerCounts(received.channels, viewerCounts)
+	channels, viewerCounts := make([]string, len(received.queries)), make([]int, len(received.queries))
+	for index, query := range received.queries {
+		channels[index], viewerCounts[index] = query.channel, query.viewerCount
+	}
+	n.config.Source.Confirm(channels, reply)
+	n.config.Source.ObserveViewerCounts(channels, viewerCounts)
+	for _, query := range received.queries {
+		if n.config.OnWatchedRungs != nil && query.watchedRungs != 0 {
+			n.config.OnWatchedRungs(query.channel, query.watchedRungs)
+		}
+	}
 }

@@ -63,11 +63,16 @@ type message struct {
 	// barrierStart is set in typeBarrierRequest and echoed in typeBarrierResult. It is a reading of the child's
 	// monotonic clock, so the child keeps no state per barrier.
 	barrierStart time.Duration
-	// channels is set in typeBarrierRequest, and viewerCounts is parallel to it.
-	channels     []string
-	viewerCounts []uint64
+	// queries is set in typeBarrierRequest.
+	queries []barrierQuery
 	// confirmation is set in typeBarrierResult.
 	confirmation partlog.Confirmation
+}
+
+// barrierQuery is one channel of a barrier.
+type barrierQuery struct {
+	channel string
+	demand
 }
 
 type subscriptionRequest struct {
@@ -99,14 +104,19 @@ func (m *message) visitFields(f *codec.Fields) {
 	codec.PointerList(f, 2, &m.records, (*media.Record).VisitFields)
 	codec.Uint(f, 3, &m.omittedRungs)
 	codec.Int(f, 4, &m.barrierStart)
-	f.TextList(5, &m.channels)
+	codec.List(f, 5, &m.queries, (*barrierQuery).visitFields)
 	f.Message(6, m.confirmation.VisitFields)
 	f.Message(7, m.request.visitFields)
 	codec.Uint(f, 8, &m.liveRungs)
 	f.Message(9, m.payload.position.VisitFields)
 	codec.Uint(f, 10, &m.payload.rungs)
 	codec.Bounded(f, 11, &m.skipCount, math.MaxInt32)
-	f.UintList(12, &m.viewerCounts)
+}
+
+func (q *barrierQuery) visitFields(f *codec.Fields) {
+	codec.Text(f, 1, &q.channel)
+	codec.Bounded(f, 2, &q.viewerCount, math.MaxInt)
+	codec.Uint(f, 3, &q.watchedRungs)
 }
 
 func (r *subscriptionRequest) visitFields(f *codec.Fields) {

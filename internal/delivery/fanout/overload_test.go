@@ -54,5 +54,19 @@ func TestWriterLearnsTheAudienceOfAllEdges(t *testing.T) {
 		edge.channel().audience.ownCount.Store(7)
 	}
 	s.runFor(3 * barrierInterval)
-	require.Equal(t, 30*7, s.writer.channel().audience.countViewers(s.now))
+	require.Equal(t, 30*7, s.writer.tree.sumDemand(s.now, s.writer.channel()).viewerCount)
+}
+
+func TestWriterLearnsTheRungsThatEdgesLease(t *testing.T) {
+	s := startCluster(t, 1, 1, 2, 4)
+	for _, edge := range s.listNodes(topology.RoleEdge) {
+		clear(edge.channel().rungLeases[:])
+	}
+	for _, edge := range s.listNodes(topology.RoleEdge) {
+		s.runFor(RungLeaseDuration + barrierTimeout)
+		require.Equal(t, lowestRung, s.writer.tree.sumDemand(s.now, s.writer.channel()).watchedRungs)
+		edge.tree.requestRungs(s.now, edge.channel(), upperRung, edge.channel().window.Last().Position)
+		s.runFor(barrierInterval + 2*forwardingInterval)
+		require.Equal(t, lowestRung|upperRung, s.writer.tree.sumDemand(s.now, s.writer.channel()).watchedRungs)
+	}
 }

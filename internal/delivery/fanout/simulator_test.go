@@ -315,7 +315,7 @@ func (c *simulatedConnection) send(sent message) {
 			return
 		}
 		c.parent.receivedBarrierCount++
-		c.parent.tree.recordViewerCounts(s.now, c.toChild, received)
+		c.parent.tree.recordDemands(s.now, c.toChild, received)
 		c.parent.tree.startRootBarrier(c.toChild, received)(simulatedChannel, s.confirm(c.parent))
 	})
 }
