@@ -128,6 +128,7 @@ func (s *session) releaseConnection(slot *connection) {
 func (s *session) send(slot *connection, request Request) RequestID {
 	s.lastRequestID++
 	request.ID, request.Connection, request.Source = s.lastRequestID, slot.id, s.activeSource(slot.edgeIndex, request.Rung)
+	request.IsPrefetch = s.isPrefetching
 	if request.Kind == RequestMultivariant && slot.edgeIndex != routerIndex {
 		request.Source = new(*request.Source)
 		request.Source.Name = s.source.Name

@@ -33,6 +33,8 @@ type Request struct {
 	IsBlocking bool
 	// IsDelta reports that a blocking request asks for a delta update, which omits the older segments.
 	IsDelta bool
+	// IsPrefetch reports that the request belongs to the channel of Player.Prefetch.
+	IsPrefetch bool
 	// Rung indexes Multivariant.Rungs.
 	Rung     int
 	Position Position

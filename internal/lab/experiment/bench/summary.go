@@ -74,6 +74,9 @@ func (r *Report) writeTraffic(output io.Writer) {
 		fmt.Fprintf(output, "  of %d parts (%.1f%%), only the size and the first bytes were checked, in frames of up to 1 MiB\n",
 			r.Traffic.DiscardedPartCount, 100*float64(r.Traffic.DiscardedPartCount)/float64(r.Traffic.PartCount))
 	}
+	if r.Traffic.Swipes.Count > 0 {
+		fmt.Fprintf(output, "swipes: %v\n", r.Traffic.Swipes)
+	}
 	r.DeliveryDelay.write(output, "delivery delay")
 	r.SocketDelay.write(output, "socket delay")
 	fmt.Fprintf(output, "timer delay: %v; %d shards above the limit, with %.1f%% of the viewers\n",

@@ -17,7 +17,9 @@ type Session struct {
 	// Audience is an index into Scenario.Audiences.
 	Audience int
 	// Channel is the channel's number, from 1.
-	Channel     int
+	Channel int
+	// NextChannel follows Channel in the viewer's feed, even if the viewer leaves first. It is 0 if the audience does not swipe.
+	NextChannel int
 	Join, Leave time.Duration
 	// IsSwipe reports that the viewer of the slot's previous session continues, with the same Viewer value.
 	IsSwipe bool
@@ -100,6 +102,8 @@ type Slot struct {
 	schedule *Schedule
 	audience *Audience
 	random   *rand.Rand
+	// source is that of random.
+	source *rand.PCG
 	// next has the fields that the previous session determines.
 	next Session
 	// departure is the time at which the current viewer leaves.
@@ -108,13 +112,14 @@ type Slot struct {
 
 func (s *Schedule) newSlot(audienceIndex, number int) *Slot {
 	audience := &s.scenario.Audiences[audienceIndex]
-	random := rand.New(rand.NewPCG(s.scenario.Seed, uint64(number)))
+	source := rand.NewPCG(s.scenario.Seed, uint64(number))
+	random := rand.New(source)
 	join := audience.Start + time.Duration(random.Float64()*float64(audience.Ramp))
 	// Evenly spaced slots give an exact sample size, and every audience and shard its share.
 	sampleSize, viewerCount := s.scenario.History.ViewerCount, s.scenario.CountViewers()
 	isRecorded := (number+1)*sampleSize/viewerCount > number*sampleSize/viewerCount
 	return &Slot{
-		schedule: s, audience: audience, random: random,
+		schedule: s, audience: audience, random: random, source: source,
 		next: Session{Slot: number, Audience: audienceIndex, Join: join, IsRecorded: isRecorded},
 	}
 }
@@ -135,8 +140,11 @@ func (s *Slot) Next() (Session, bool) {
 		session.Viewer = s.drawViewer(session)
 		s.departure = s.drawEnd(session.Join, s.audience.MeanStay, s.audience.End)
 	}
-	session.Channel = s.drawChannel()
+	session.Channel = s.drawChannel(s.random)
 	session.Leave = s.drawEnd(session.Join, s.audience.MeanSwipeInterval, s.departure)
+	if s.audience.MeanSwipeInterval != 0 {
+		session.NextChannel = s.drawChannel(rand.New(new(*s.source))) // A swipe's first draw is its channel.
+	}
 
 	s.next = session
 	s.next.Ordinal++
@@ -172,11 +180,11 @@ func (s *Slot) drawABR(names []string) string {
 
 // drawChannel draws independently of the previous channel. Excluding that channel would move viewers from the
 // popular channels to the others with every swipe.
-func (s *Slot) drawChannel() int {
+func (s *Slot) drawChannel(random *rand.Rand) int {
 	if s.audience.Channel != 0 {
 		return s.audience.Channel
 	}
-	return s.schedule.SelectChannel(s.random.Float64())
+	return s.schedule.SelectChannel(random.Float64())
 }
 
 // drawEnd adds an exponentially distributed interval to start. It returns limit if that is earlier or mean is 0.

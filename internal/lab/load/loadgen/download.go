@@ -20,6 +20,7 @@ type download struct {
 	transport  *transport
 	connection *connection
 	request    player.Request
+	channel    *channel
 	header     httpclient.Header
 	// sendTime is set by a sink that needs it.
 	sendTime time.Duration
@@ -59,7 +60,7 @@ func (d *download) HandleHeader(header httpclient.Header) {
 
 func (d *download) HandleBody(data []byte) {
 	t := d.transport
-	t.network.traffic.BodyBytes += int64(len(data))
+	d.countBodyBytes(len(data))
 	switch {
 	case d.isText():
 		if d.text == nil {
@@ -77,13 +78,20 @@ func (d *download) HandleBody(data []byte) {
 	t.sink.HandleBody(d.request.ID, len(data))
 }
 
+func (d *download) countBodyBytes(size int) {
+	traffic := &d.transport.network.traffic
+	if traffic.BodyBytes += int64(size); d.request.IsPrefetch {
+		traffic.Swipes.PrefetchBytes += int64(size)
+	}
+}
+
 // CanDiscard implements httpclient.Discarder.
 func (d *download) CanDiscard() bool {
 	return d.request.Kind == player.RequestPart && !d.isSampled && d.verifier.CanDiscard()
 }
 
 func (d *download) HandleDiscarded(size int) {
-	d.transport.network.traffic.BodyBytes += int64(size)
+	d.countBodyBytes(size)
 	d.verifier.Discard(size)
 	d.transport.sink.HandleBody(d.request.ID, size)
 }
@@ -138,6 +146,9 @@ func (d *download) HandleEnd(err error) {
 			d.reject(err)
 			return
 		}
+		if document.Playlist != nil {
+			t.sink.observePlaylist(d.channel, document.Playlist)
+		}
 		d.finish()
 		t.sink.HandleEnd(id, document)
 	}
@@ -149,10 +160,10 @@ func (d *download) finishBody() (document viewer.Document, err error) {
 	switch d.request.Kind {
 	case player.RequestMultivariant:
 		// Relative URIs depend on the playlist's URL, so it is part of the key.
-		body := d.text
-		d.text = append(d.text, t.url...)
+		body, url := d.text, d.request.Source.URL()
+		d.text = append(d.text, url...)
 		parsed := content.FindOrParse(&cache.multivariants, d.text, body, func(text []byte) (*player.Multivariant, error) {
-			return player.ParseMultivariant(text, t.url)
+			return player.ParseMultivariant(text, url)
 		})
 		d.record.setText(parsed.Text)
 		return viewer.Document{Multivariant: parsed.Value}, parsed.Err
@@ -188,7 +199,7 @@ func (d *download) finishMedia() (*history.Media, error) {
 		return nil, nil
 	}
 	described := d.verifier.Finish(&t.network.cache.media, d.name, content.Expectation{
-		Channel: t.channel, Rung: d.request.Source.Name, IsInit: d.request.Kind == player.RequestInit,
+		Channel: d.channel.id, Rung: d.request.Source.Name, IsInit: d.request.Kind == player.RequestInit,
 	})
 	if described.Error != "" {
 		return described, errors.New(described.Error)

@@ -40,13 +40,18 @@ func newConfig(t *testing.T, baseURL, scenarioText string) Config {
 type runState struct {
 	// startedCount counts the players, including probes, that have displayed a frame.
 	startedCount, invalidBodyCount, deliveryDelayCount int
-	discardedPartCount                                 int64
+	discardedPartCount, prefetchBytes                  int64
+	startedSwipeCount                                  float64
 }
 
 func (s *runState) addWorker(w *worker) {
 	s.invalidBodyCount += w.network.traffic.InvalidBodies.Count()
 	s.deliveryDelayCount += len(w.result.DeliveryDelays)
 	s.discardedPartCount += w.network.traffic.DiscardedPartCount
+	s.prefetchBytes += w.network.traffic.Swipes.PrefetchBytes
+	for _, count := range w.network.traffic.Swipes.StartupTimes {
+		s.startedSwipeCount += count
+	}
 	for _, current := range w.slots {
 		if current.running != nil {
 			if current.running.catchUp(); current.running.GetStatus().Latency != 0 {
@@ -124,6 +129,33 @@ audiences: [{viewers: 6, ramp: 200ms}]`)
 			require.Empty(t, verdict.Promises[checker.P2].Examples)
 		})
 	}
+}
+
+func TestViewersSwipeWithOnePlayerAndItsPrefetch(t *testing.T) {
+	t.Parallel()
+	config := newConfig(t, livetest.StartEdge(t, nil), `
+duration: 2m
+probes: 0
+channels: {count: 3}
+traces: {steady: {min_mbps: 2, max_mbps: 2, min_rtt: 40ms, max_rtt: 40ms}}
+audiences: [{viewers: 4, mean_swipe_interval: 3s}]`)
+	directory := t.TempDir()
+	var err error
+	config.Recorder, err = history.NewRecorder(directory, "viewers")
+	require.NoError(t, err)
+	result := runViewersUntil(t, config, 0, func(state runState) bool { return state.startedSwipeCount >= 6 && state.prefetchBytes > 0 })
+	require.NoError(t, config.Recorder.Close())
+
+	swipes, built := result.Traffic.Swipes, report.Build(result.Viewers, nil)
+	require.EqualValues(t, 4+swipes.Count, built.ViewerCount)
+	require.EqualValues(t, built.ViewerCount, swipes.PrefetchCount)
+	require.Greater(t, swipes.RequestCount, swipes.PrefetchRequestCount)
+	require.Less(t, swipes.HandshakeCount, swipes.Count, "the only edge's connection is reused")
+	require.Zero(t, built.ViolationCount)
+	require.Empty(t, result.Traffic.InvalidBodies)
+	verdict, err := checker.Check(directory, checker.Options{})
+	require.NoError(t, err)
+	require.Empty(t, verdict.Promises[checker.P2].Examples)
 }
 
 func TestCorruptMediaIsReportedAndNeverDisplayed(t *testing.T) {

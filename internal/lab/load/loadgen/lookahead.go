@@ -24,43 +24,47 @@ const (
 	heldRequestMargin = 30 * time.Millisecond
 )
 
-// lookahead holds what a session knows about the next part, and its unwritten requests.
+// lookahead holds a session's unwritten requests.
 type lookahead struct {
-	// nextPosition cannot be published before earliestPublication.
-	nextPosition        player.Position
-	earliestPublication time.Duration
 	// waitingConn is nil, or has unwritten requests that are due at flushTime.
 	waitingConn httpclient.Conn
 	flushTime   time.Duration
+	// hasDueRequest reports that one of them is not held, and so must not leave before flushTime.
+	hasDueRequest bool
 }
 
-// observePlaylist takes the worker's time, and the date of its time 0.
-func (l *lookahead) observePlaylist(playlist *player.Playlist, now time.Duration, startDate time.Time) {
-	if len(playlist.Parts) == 0 || playlist.HasEnded {
+func (s *session) observePlaylist(listed *channel, playlist *player.Playlist) {
+	if !s.runsAhead || len(playlist.Parts) == 0 || playlist.HasEnded {
 		return
 	}
 	last := &playlist.Parts[len(playlist.Parts)-1]
-	captureEnd := last.Date + last.Duration - time.Duration(startDate.UnixNano())
-	l.nextPosition = playlist.Hint
-	l.earliestPublication = min(captureEnd+encoder.IngestDelay+media.PartTarget, now+maxLookahead)
+	captureEnd := last.Date + last.Duration + listed.extraDateDelay - time.Duration(s.worker.config.StartTime.UnixNano())
+	listed.nextPosition = playlist.Hint
+	listed.earliestPublication = min(captureEnd+encoder.IngestDelay+media.PartTarget, s.worker.now+maxLookahead)
 }
 
-// isHeld reports that a request that reaches the edge at sendTime must wait there until earliestPublication.
-func (l *lookahead) isHeld(request *player.Request, sendTime time.Duration) bool {
-	return sendTime < l.earliestPublication &&
-		(request.Kind == player.RequestPart || request.IsBlocking) && !request.Position.IsBefore(l.nextPosition)
+// isHeld reports that the request must wait at the edge until its channel's earliestPublication.
+func (d *download) isHeld() bool {
+	request := &d.request
+	return d.sendTime < d.channel.earliestPublication &&
+		(request.Kind == player.RequestPart || request.IsBlocking) && !request.Position.IsBefore(d.channel.nextPosition)
 }
 
-// selectConn precedes the queuing of a request or a cancel on conn. Unless it is held, it is due at sendTime, and the
-// held requests wait for it.
-func (l *lookahead) selectConn(conn httpclient.Conn, sendTime time.Duration, isHeld bool) {
+// queueHeld precedes the queuing of a request that isHeld.
+func (l *lookahead) queueHeld(conn httpclient.Conn, d *download) {
+	dueTime := d.channel.earliestPublication - heldRequestMargin
+	if l.waitingConn != conn || !l.hasDueRequest && dueTime < l.flushTime {
+		l.queue(conn, dueTime)
+		l.hasDueRequest = false
+	}
+}
+
+// queue precedes the queuing of a request or a cancel on conn that is due at sendTime. The held requests wait for it.
+func (l *lookahead) queue(conn httpclient.Conn, sendTime time.Duration) {
 	if l.waitingConn != conn {
 		l.flush()
-		l.waitingConn, l.flushTime = conn, l.earliestPublication-heldRequestMargin
 	}
-	if !isHeld {
-		l.flushTime = sendTime
-	}
+	l.waitingConn, l.flushTime, l.hasDueRequest = conn, sendTime, true
 }
 
 func (l *lookahead) nextFlushTime() time.Duration {
@@ -92,10 +96,10 @@ func (s *session) runAhead() {
 func (s *session) findHorizon() time.Duration {
 	horizon := min(s.worker.now+maxLookahead, s.leaveTime)
 	for _, d := range s.transport.downloads {
-		if !s.lookahead.isHeld(&d.request, d.sendTime) {
+		if !d.isHeld() {
 			return 0
 		}
-		horizon = min(horizon, s.lookahead.earliestPublication)
+		horizon = min(horizon, d.channel.earliestPublication)
 	}
 	if s.IsConnecting() {
 		return 0

@@ -82,8 +82,8 @@ func Play(ctx context.Context, config PlayConfig) error {
 	}
 	w.transport = transport{
 		network: &network{loop: loop, cache: newContentCache(), usesHTTP2: config.UsesHTTP2, tlsConfig: config.TLSConfig, readsSendTimes: true},
-		sink:    w, url: config.URL,
-		channel: encoder.HashChannel(path.Base(path.Dir(parsed.Path))), verifiesMedia: config.VerifiesMedia,
+		sink:    w,
+		channel: &channel{id: encoder.HashChannel(path.Base(path.Dir(parsed.Path)))}, verifiesMedia: config.VerifiesMedia,
 	}
 	loop.SetSchedule(w)
 	w.player.Start(0)
@@ -198,6 +198,10 @@ func (w *watcher) catchUp() {}
 func (w *watcher) startRead() {}
 
 func (w *watcher) finishEvent() {}
+
+func (w *watcher) isSwiping() bool { return false }
+
+func (w *watcher) observePlaylist(*channel, *player.Playlist) {}
 
 func (w *watcher) cancel(conn httpclient.Conn, d *download) { conn.Cancel(d) }
 

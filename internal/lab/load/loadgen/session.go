@@ -7,11 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/experiment/report"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/load/content"
-	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/lab/load/httpclient"
 	"vaselka/internal/lab/load/viewer"
 	"vaselka/internal/lab/network/shaper"
@@ -34,9 +33,8 @@ type session struct {
 	// runsAhead is off for a recorded session, whose send times must be those of the socket.
 	runsAhead bool
 	lookahead lookahead
-	// extraSourceDelay is the channel's source delay beyond encoder.IngestDelay, and extraDateDelay the share of it
-	// that program dates show.
-	extraSourceDelay, extraDateDelay time.Duration
+	// isSwipe reports that the viewer has come from another channel.
+	isSwipe bool
 	// measuresDelay is set for an unshaped viewer. It measures each part from nextPosition on, if its last frame was
 	// due at the origin after measurementStart.
 	measuresDelay    bool
@@ -44,16 +42,13 @@ type session struct {
 	nextPosition     player.Position
 }
 
-// formatURL returns the multivariant playlist of a session. Viewers are spread over the routers.
-func (c *Config) formatURL(planned scenario.Session) string {
-	baseURL := c.PlaybackURLs[planned.Viewer.Seed%uint64(len(c.PlaybackURLs))]
-	playlistURL := baseURL + hls.PathPrefix + c.Scenario.Channels.FormatName(planned.Channel) + "/" + hls.MultivariantName
+// formatURL returns the multivariant playlist of a channel. Viewers are spread over the routers.
+func (c *Config) formatURL(planned scenario.Viewer, channel int) string {
+	baseURL := c.PlaybackURLs[planned.Seed%uint64(len(c.PlaybackURLs))]
+	playlistURL := baseURL + hls.PathPrefix + c.Scenario.Channels.FormatName(channel) + "/" + hls.MultivariantName
 	query := url.Values{}
 	if c.Location != "" {
 		query.Set("location", c.Location)
-	}
-	if planned.IsSwipe {
-		query.Set(frontend.SwipeParameter, "1")
 	}
 	return strings.TrimSuffix(playlistURL+"?"+query.Encode(), "?")
 }
@@ -68,26 +63,15 @@ func (c *Config) selectSourceAddress(planned scenario.Viewer) netip.Addr {
 }
 
 func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*session, error) {
-	channel := w.config.Scenario.Channels.FormatName(planned.Channel)
-	s := &session{
-		worker: w, measuresDelay: config.Path.Trace == nil,
-		measurementStart: config.Join + viewer.JoinGrace, leaveTime: config.Leave,
-	}
-	s.extraSourceDelay = w.config.Scenario.Channels.SelectSourceDelay(planned.Channel) - encoder.IngestDelay
-	if w.config.Scenario.Channels.SourceClock == scenario.SourceClockTrusted {
-		s.extraDateDelay = s.extraSourceDelay
-	}
+	s := &session{worker: w, measuresDelay: config.Path.Trace == nil}
 	s.transport = transport{
-		network: &w.network, sink: s, url: config.Player.URL, aliases: w.config.PlaybackURLs,
-		channel: encoder.HashChannel(channel), verifiesMedia: true, sourceAddress: w.config.selectSourceAddress(planned.Viewer),
+		network: &w.network, sink: s, aliases: w.config.PlaybackURLs,
+		verifiesMedia: true, sourceAddress: w.config.selectSourceAddress(planned.Viewer),
 	}
 	if w.config.packets != nil && config.Path.Trace != nil {
 		s.transport.attachment = w.config.packets.Attach(config.Path)
 	}
-	if planned.IsRecorded && w.config.Recorder != nil {
-		s.transport.recording, w.network.hasRecordedSessions = w.startRecording(planned, config), true
-		config.OnInterval = s.transport.recording.addInterval
-	}
+	s.selectChannel(planned, &config)
 	if s.transport.isObserver = w.runsProbes || s.transport.recording != nil; !s.transport.isObserver {
 		s.transport.discardedShare = 1 - w.config.Scenario.VerifiedShare
 	}
@@ -100,6 +84,34 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 	var err error
 	s.Viewer, err = viewer.New(scheduler, config, &s.transport, w.result.Viewers)
 	return s, err
+}
+
+// selectChannel precedes the join and each swipe.
+func (s *session) selectChannel(planned scenario.Session, config *viewer.Config) {
+	w := s.worker
+	s.measurementStart, s.leaveTime, s.nextPosition = config.Join+viewer.JoinGrace, config.Leave, player.Position{}
+	if s.transport.selectChannels(&w.config.Scenario.Channels, planned); planned.NextChannel != 0 {
+		w.network.traffic.Swipes.PrefetchCount++
+	}
+	if planned.IsRecorded && w.config.Recorder != nil {
+		s.transport.recording, w.network.hasRecordedSessions = w.startRecording(planned, *config), true
+		config.OnInterval = s.transport.recording.addInterval
+	}
+}
+
+func (s *session) swipe(planned scenario.Session, config viewer.Config) error {
+	s.selectChannel(planned, &config)
+	previous, err := s.Swipe(config)
+	s.recordStartup(previous)
+	s.isSwipe = true
+	s.worker.network.traffic.Swipes.Count++
+	return err
+}
+
+func (s *session) recordStartup(ended report.ViewerResult) {
+	if s.isSwipe {
+		s.worker.network.traffic.Swipes.addStartup(ended)
+	}
 }
 
 // wake reads first if the loop has a long backlog, which the player would take for silence. In an ordinary burst, that
@@ -164,8 +176,11 @@ func (s *session) suspend() {
 
 func (s *session) send(conn httpclient.Conn, d *download) {
 	switch d.sendTime = max(s.worker.now, s.scheduler.Now()); {
+	case s.runsAhead && d.isHeld():
+		s.lookahead.queueHeld(conn, d)
+		conn.SendLater(d.name, d)
 	case s.runsAhead:
-		s.lookahead.selectConn(conn, d.sendTime, s.lookahead.isHeld(&d.request, d.sendTime))
+		s.lookahead.queue(conn, d.sendTime)
 		conn.SendLater(d.name, d)
 	case d.record != nil:
 		conn.SendLater(d.name, d)
@@ -177,19 +192,14 @@ func (s *session) send(conn httpclient.Conn, d *download) {
 
 func (s *session) cancel(conn httpclient.Conn, d *download) {
 	if s.runsAhead {
-		s.lookahead.selectConn(conn, s.scheduler.Now(), false)
+		s.lookahead.queue(conn, s.scheduler.Now())
 		conn.CancelLater(d)
 	} else {
 		conn.Cancel(d)
 	}
 }
 
-func (s *session) HandleEnd(id player.RequestID, document viewer.Document) {
-	if s.runsAhead && document.Playlist != nil {
-		s.lookahead.observePlaylist(document.Playlist, s.worker.now, s.worker.config.StartTime.Add(-s.extraDateDelay))
-	}
-	s.Viewer.HandleEnd(id, document)
-}
+func (s *session) isSwiping() bool { return s.isSwipe && !s.HasStarted() }
 
 func (w *worker) startRecording(planned scenario.Session, config viewer.Config) *recording {
 	const ordinalBitCount = 20
@@ -211,11 +221,12 @@ func (w *worker) startRecording(planned scenario.Session, config viewer.Config) 
 
 func (s *session) handlePart(d *download, part *history.Media) {
 	w, position := s.worker, d.request.Position
-	ingestTime := content.GetIngestTime(part).Sub(w.config.StartTime) + s.extraSourceDelay
+	ingestTime := content.GetIngestTime(part).Sub(w.config.StartTime) + d.channel.extraSourceDelay
 	if ingestTime > d.sendTime && s.transport.attachment == nil {
 		w.result.SocketDelays.add(ingestTime, w.now, socketDelayResolution)
 	}
-	if s.measuresDelay && !position.IsBefore(s.nextPosition) && ingestTime > s.measurementStart {
+	if s.measuresDelay && d.channel == s.transport.channel && !d.request.IsPrefetch &&
+		!position.IsBefore(s.nextPosition) && ingestTime > s.measurementStart {
 		s.nextPosition = player.Position{Sequence: position.Sequence, Part: position.Part + 1}
 		arrival := w.network.loop.LatestArrival()
 		if arrival.IsZero() {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"vaselka/internal/lab/check/history"
-	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/lab/load/httpclient"
 	"vaselka/internal/lab/load/viewer"
 	"vaselka/internal/lab/network/shaper/tun"
@@ -29,9 +28,13 @@ type sink interface {
 	HandleBody(id player.RequestID, byteCount int)
 	HandleEnd(player.RequestID, viewer.Document)
 	HandleFailure(player.RequestID)
+	// isSwiping reports that the viewer has swiped, and waits for the picture.
+	isSwiping() bool
 	// send and cancel write a request or its cancel, now or later.
 	send(conn httpclient.Conn, d *download)
 	cancel(conn httpclient.Conn, d *download)
+	// observePlaylist precedes HandleEnd.
+	observePlaylist(*channel, *player.Playlist)
 	// handlePart reports the end of a part, which is nil if the transport does not verify media.
 	handlePart(d *download, part *history.Media)
 }
@@ -40,14 +43,13 @@ type sink interface {
 type transport struct {
 	network *network
 	sink    sink
-	// url is the multivariant playlist.
-	url string
 	// aliases are servers that stand for each other, like the addresses of one DNS name. Each connection to any of
 	// them goes to the next in turn, and a failed attempt moves on at once.
 	aliases        []string
 	aliasDialCount int
-	// channel is that of the synthetic frames which media must consist of, if verifiesMedia is set.
-	channel       encoder.ChannelID
+	// channel is the viewed one. channels also has the next one and the previous ones, newest first.
+	channel       *channel
+	channels      []*channel
 	verifiesMedia bool
 	// discardedShare is the share of the repeated parts of which only the size and the first bytes are checked.
 	discardedShare float64
@@ -73,6 +75,8 @@ type connection struct {
 	// conn is nil if the server's name could not be resolved, or the attempt is postponed.
 	conn   httpclient.Conn
 	isOpen bool
+	// isUsed reports that the connection has carried a request.
+	isUsed bool
 }
 
 func (t *transport) Connect(id player.ConnectionID, server string) {
@@ -191,6 +195,7 @@ func (t *transport) Send(request player.Request) {
 	}
 	d := t.network.takeDownload()
 	d.transport, d.connection, d.request = t, t.connections[index], request
+	d.channel = t.findChannel(request.Source.Directory)
 	d.name = d.request.AppendPath(d.name)
 	if request.Kind == player.RequestSegment {
 		d.request.Position.Part = 0
@@ -198,7 +203,11 @@ func (t *transport) Send(request player.Request) {
 	d.pathSize, d.isSampled = len(d.name), rand.Float64() >= t.discardedShare
 	t.downloads = append(t.downloads, d)
 	t.network.traffic.RequestCount++
-	if t.recording != nil {
+	if request.IsPrefetch || t.sink.isSwiping() {
+		t.network.traffic.Swipes.addRequest(d)
+	}
+	d.connection.isUsed = true
+	if t.recording != nil && d.channel == t.channel && !request.IsPrefetch {
 		d.record = t.recording.startResponse(d.connection.target.Authority, d.name)
 		d.record.response.Connection = 1 + int(d.connection.id)
 	}

@@ -130,48 +130,60 @@ func (w *worker) configureViewer(planned scenario.Session) viewer.Config {
 	if w.config.packets != nil {
 		links = w.config.packetLinks
 	}
-	config := w.config.Population.NewConfig(planned, w.config.formatURL(planned), links)
+	config := w.config.Population.NewConfig(planned, w.config.formatURL(planned.Viewer, planned.Channel), links)
+	if planned.NextChannel != 0 {
+		config.NextURL = w.config.formatURL(planned.Viewer, planned.NextChannel)
+	}
 	if w.runsProbes {
 		config.Path, config.IsModelled, config.HasTimeline, config.Leave = shaper.PathConfig{}, false, false, planned.Leave
 	}
 	return config
 }
 
-func (s *slot) planNext() {
-	var exists bool
+func (s *slot) planNext() (exists bool) {
 	if s.planned, exists = s.next(); exists {
 		s.timer.Set(s.planned.Join)
 	}
+	return exists
 }
 
 func (s *slot) advance() {
-	if s.running != nil {
+	if s.running != nil && (!s.planNext() || !s.planned.IsSwipe || s.planned.Join > s.running.leaveTime) {
 		s.leave()
-		s.planNext()
 		return
 	}
 	w, config := s.worker, s.worker.configureViewer(s.planned)
 	if config.Leave <= config.Join {
+		s.leave()
 		s.planNext()
 		return
 	}
-	joined, err := w.newSession(s.planned, config)
-	if err != nil {
-		w.err = err
-		w.stop()
-		return
-	}
-	s.running = joined
 	w.result.addSessionStarts(int(w.now/time.Second), 1)
 	s.timer.Set(config.Leave)
-	joined.catchUp()
-	joined.Start()
+	if err := s.startSession(config); err != nil {
+		w.err = err
+		w.stop()
+	}
+}
+
+func (s *slot) startSession(config viewer.Config) error {
+	if s.running != nil {
+		s.running.catchUp()
+		return s.running.swipe(s.planned, config)
+	}
+	joined, err := s.worker.newSession(s.planned, config)
+	if err == nil {
+		s.running = joined
+		joined.catchUp()
+		joined.Start()
+	}
+	return err
 }
 
 func (s *slot) leave() {
 	if s.running != nil {
 		s.running.catchUp()
-		s.running.Stop()
+		s.running.recordStartup(s.running.Stop())
 		if attachment := s.running.transport.attachment; attachment != nil {
 			attachment.Detach()
 		}

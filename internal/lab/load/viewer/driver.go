@@ -36,8 +36,11 @@ func (d *driver) Send(request player.Request) {
 		return
 	}
 	d.responses = append(d.responses, response{connection: c, delivery: delivery{
-		request: request.ID, kind: request.Kind, part: receivedPart{position: request.Position, rung: request.Rung},
+		request: request.ID, kind: request.Kind, part: receivedPart{position: request.Position, rung: request.Rung, sessionIndex: d.sessionIndex},
 	}})
+	if part := &d.responses[len(d.responses)-1].part; request.IsPrefetch {
+		part.sessionIndex++
+	}
 	if request.Kind == player.RequestSegment {
 		d.responses[len(d.responses)-1].part.position.Part = 0
 	}

@@ -6,6 +6,7 @@
 package viewer
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type Transport interface {
 // Config describes one session.
 type Config struct {
 	Player player.Config
+	// NextURL, unless it is empty, is the channel that follows in the viewer's feed. The player prefetches it.
+	NextURL string
 	// Join and Leave are the scheduled times, which the metrics count from whenever the session really runs.
 	Join, Leave time.Duration
 	// Path describes the viewer's network. Its Trace is nil if there is none.
@@ -56,9 +59,11 @@ type receivedPart struct {
 	position    player.Position
 	rung        int
 	captureTime time.Duration
+	// sessionIndex is that of the session which can display the part.
+	sessionIndex int
 }
 
-// Viewer runs one session. It is not safe for concurrent use.
+// Viewer runs one session, and one more for each swipe. It is not safe for concurrent use.
 type Viewer struct {
 	config    Config
 	scheduler *shaper.Scheduler
@@ -74,7 +79,9 @@ type Viewer struct {
 	connections []*connection
 	responses   []response
 
-	receivedParts ring.Queue[receivedPart]
+	// sessionIndex counts the swipes.
+	sessionIndex                   int
+	receivedParts, prefetchedParts ring.Queue[receivedPart]
 	// pool and pendingInterval are nil except in a modelled browser.
 	pool            *connectionPool
 	pendingInterval *player.Interval
@@ -99,7 +106,7 @@ func New(scheduler *shaper.Scheduler, config Config, transport Transport, result
 		v.path = shaper.NewPath(config.Path)
 	}
 	v.meter.initialize(&config, result)
-	return v, nil
+	return v, v.player.Prefetch(scheduler.Now(), config.NextURL)
 }
 
 // Start joins the channel.
@@ -111,17 +118,42 @@ func (v *Viewer) Start() {
 	v.scheduleWake()
 }
 
+// Swipe ends the session as Stop does, and begins that of next, whose URL is the previous NextURL. As on the watch page,
+// the player and the network path remain.
+func (v *Viewer) Swipe(next Config) (report.ViewerResult, error) {
+	v.endSchedule()
+	v.sessionIndex++
+	err := v.player.ChangeChannel(v.scheduler.Now(), next.Player.URL)
+	result := v.finishSession()
+	next.Path = v.config.Path
+	v.config, v.meter, v.receivedParts, v.prefetchedParts = next, meter{}, v.prefetchedParts, ring.Queue[receivedPart]{}
+	v.meter.initialize(&v.config, v.result)
+	defer v.scheduleWake()
+	return result, errors.Join(err, v.player.Prefetch(v.scheduler.Now(), next.NextURL))
+}
+
+// HasStarted reports that the player has finished its first interval of the session.
+func (v *Viewer) HasStarted() bool { return v.meter.hasStarted }
+
 // Stop closes the connections, and returns the session's measurements after adding them to the result. A call
 // before Config.Leave, when a run is interrupted, shortens the schedule. Later events are ignored.
 func (v *Viewer) Stop() report.ViewerResult {
-	now := v.scheduler.Now()
-	v.meter.session.end = max(v.config.Join, min(v.config.Leave, now))
-	v.player.Stop(now)
-	v.renderInBrowser(nil)
+	v.endSchedule()
+	v.player.Stop(v.scheduler.Now())
 	v.isStopped, v.responses = true, nil
 	v.wakeTimer.Set(shaper.Never)
+	return v.finishSession()
+}
+
+func (v *Viewer) endSchedule() {
+	v.meter.session.end = max(v.config.Join, min(v.config.Leave, v.scheduler.Now()))
+}
+
+func (v *Viewer) finishSession() report.ViewerResult {
+	v.renderInBrowser(nil)
 	if v.timeline != nil {
 		v.result.AddTimeline(v.timeline.stop())
+		v.timeline = nil
 	}
 	return v.meter.finish(v.config.computeCeiling(v.meter.session.end))
 }
@@ -204,10 +236,16 @@ func (v *Viewer) scheduleWake() {
 }
 
 func (v *Viewer) recordPart(part receivedPart) {
-	if v.receivedParts.Len() == maxReceivedPartCount {
-		v.receivedParts.Pop()
+	parts := &v.receivedParts
+	if part.sessionIndex < v.sessionIndex {
+		return
+	} else if part.sessionIndex > v.sessionIndex {
+		parts = &v.prefetchedParts
 	}
-	v.receivedParts.Push(part)
+	if parts.Len() == maxReceivedPartCount {
+		parts.Pop()
+	}
+	parts.Push(part)
 }
 
 // recordInterval measures what the player claims to have displayed against what it has received.
