@@ -143,7 +143,7 @@ func (n *Node) handleChildMessage(child link, received message) {
 	n.config.Source.ObserveViewerCounts(channels, viewerCounts)
 	for _, query := range received.queries {
 		if n.config.OnWatchedRungs != nil && query.watchedRungs != 0 {
-			n.config.OnWatchedRungs(query.channel, query.watchedRungs)
+			n.config.OnWatchedRungs(query.channel, query.watchedRungs, query.viewerCount)
 		}
 	}
 }

@@ -34,7 +34,7 @@ type Config struct {
 	// OnWatchedRungs receives, at an origin, the rungs of a channel that the edges' viewers have requested within
 	// RungLeaseDuration, and the lowest. It is called with each barrier of an edge or its relay, from any goroutine, also for
 	// channels that this origin does not write. It must not block, and may be nil.
-	OnWatchedRungs func(channel string, rungs media.RungSet)
+	OnWatchedRungs func(channel string, rungs media.RungSet, viewerCount int)
 	// DirectEdgeLimit is the number of edges that an origin serves with one channel before relays take over.
 	DirectEdgeLimit int
 	// MemoryBudget bounds the payload bytes of a relay or an edge, unless it is 0.
