@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -20,6 +21,11 @@ func newSetCommand(options *adminOptions) *cobra.Command {
 	isPassThrough := flags.Bool("pass-through", false, "publish the next show's rendition without transcoding")
 	sourceDelay := flags.Duration("source-delay", 0, "time from capture to ingest, for a stream without a clock; 0 for an estimate")
 	isPublic := flags.Bool("public", false, "play without a token, in a cluster that has playback keys")
+	isHistoryOnly := flags.Bool("history-only", false, "record dates, cues and usage, and no media")
+	recordedRungs := flags.StringSlice("recorded-rungs", nil, "`rungs` to record and always encode, such as 240p,720p; empty for all, as they were broadcast")
+	retentionSeconds := flags.Int64("retention-seconds", 0, "`seconds` for which a broadcast's media is kept; 0 for 30 days")
+	thinningSeconds := flags.Int64("thinning-seconds", 0, "`seconds` after a broadcast from which only --thinned-rung is kept; 0 for never")
+	thinnedRung := flags.String("thinned-rung", "", "`rung` that outlasts the thinning; empty for the highest")
 	command := adminCall[admin.Channel]{
 		use: "set NAME", summary: "Change the settings that the flags name", arguments: cobra.ExactArgs(1),
 		call: func(ctx context.Context, client *admin.Client, arguments []string) (_ admin.Channel, err error) {
@@ -43,6 +49,21 @@ func newSetCommand(options *adminOptions) *cobra.Command {
 			if flags.Changed("public") {
 				patch.IsPublic = isPublic
 			}
+			if flags.Changed("history-only") {
+				patch.IsHistoryOnly = isHistoryOnly
+			}
+			if flags.Changed("recorded-rungs") {
+				patch.RecordedRungs = new(append([]string{}, config.TrimList(*recordedRungs)...))
+			}
+			if flags.Changed("retention-seconds") {
+				patch.RetentionSeconds = retentionSeconds
+			}
+			if flags.Changed("thinning-seconds") {
+				patch.ThinningSeconds = thinningSeconds
+			}
+			if flags.Changed("thinned-rung") {
+				patch.ThinnedRung = thinnedRung
+			}
 			return client.UpdateSettings(ctx, arguments[0], patch)
 		},
 		print: printChannel,
@@ -64,5 +85,17 @@ func printSettings(output io.Writer, settings metadata.ChannelSettings) {
 	}
 	if settings.SourceDelaySeconds > 0 {
 		fmt.Fprintf(output, "Setting\tsource delay %v s\n", settings.SourceDelaySeconds)
+	}
+	if settings.IsHistoryOnly {
+		fmt.Fprintln(output, "Setting\thistory only")
+	}
+	if len(settings.RecordedRungs) > 0 {
+		fmt.Fprintf(output, "Setting\trecorded rungs %v\n", settings.RecordedRungs)
+	}
+	if settings.RetentionSeconds > 0 {
+		fmt.Fprintf(output, "Setting\tretention %d s\n", settings.RetentionSeconds)
+	}
+	if settings.ThinningSeconds > 0 {
+		fmt.Fprintf(output, "Setting\tthinning after %d s to %s\n", settings.ThinningSeconds, cmp.Or(settings.ThinnedRung, "the highest rung"))
 	}
 }

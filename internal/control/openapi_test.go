@@ -96,7 +96,7 @@ func (s specification) checkSchema(t *testing.T, location string, schema *schema
 		goType = reflect.TypeFor[string]()
 	}
 	typeNames := map[reflect.Kind]string{
-		reflect.String: "string", reflect.Bool: "boolean", reflect.Int: "integer", reflect.Uint32: "integer", reflect.Uint64: "integer", reflect.Float64: "number",
+		reflect.String: "string", reflect.Bool: "boolean", reflect.Int: "integer", reflect.Int64: "integer", reflect.Uint32: "integer", reflect.Uint64: "integer", reflect.Float64: "number",
 		reflect.Slice: "array", reflect.Map: "object", reflect.Struct: "object",
 	}
 	assert.Equal(t, typeNames[goType.Kind()], schema.Type, location)

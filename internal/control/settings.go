@@ -23,6 +23,11 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 		assignIfSet(&settings.IsPassThrough, patch.IsPassThrough)
 		assignIfSet(&settings.SourceDelaySeconds, patch.SourceDelaySeconds)
 		assignIfSet(&settings.IsPublic, patch.IsPublic)
+		assignIfSet(&settings.IsHistoryOnly, patch.IsHistoryOnly)
+		assignIfSet(&settings.RecordedRungs, patch.RecordedRungs)
+		assignIfSet(&settings.RetentionSeconds, patch.RetentionSeconds)
+		assignIfSet(&settings.ThinningSeconds, patch.ThinningSeconds)
+		assignIfSet(&settings.ThinnedRung, patch.ThinnedRung)
 		if err := settings.Validate(); err != nil {
 			return entry.Value, newError(http.StatusBadRequest, "%v", err)
 		}

@@ -43,6 +43,8 @@ func (h *Header) VisitFields(f *codec.Fields) {
 	codec.List(f, 20, &h.Events, (*Event).visitFields)
 	f.Message(21, h.HostSession.VisitFields)
 	f.Bool(22, &h.IsHeldByCluster)
+	codec.Uint(f, 23, &h.BroadcastID)
+	codec.Text(f, 24, &h.EndReason)
 	f.Unknown(&h.unknownFields)
 	if f.IsDecoding() {
 		if err := h.checkPartCount(); err != nil {

@@ -106,6 +106,9 @@ type Header struct {
 	IsHeldByCluster bool
 	// HostSession is that of the newest host when the record was appended.
 	HostSession HostSession
+	// BroadcastID is set in part 0, and EndReason in the end of a broadcast that nobody has asked to end. The log sets both.
+	BroadcastID TimelineID
+	EndReason   string
 	// ResumeState is the packager's own encoding of the encoder session and the next frame that it expects.
 	ResumeState []byte
 	// Parts has one entry per rung in a KindPart record, and is empty otherwise.

@@ -24,6 +24,7 @@ type commonConfig struct {
 	host                          string
 	dataDirectory                 string
 	certificateDirectory          string
+	archiveURL                    string
 	etcdAddresses                 []string
 	peerListen, peerAddress       string
 	httpListen, url               string
@@ -89,6 +90,7 @@ func (c *commonConfig) addFlags(flags *pflag.FlagSet, role topology.Role) {
 	flags.StringVar(&c.logFormat, "log-format", "json", "`format` of the log on standard error: json or text")
 	flags.DurationVar(&c.drainDelay, "drain-delay", 0, "time to keep accepting requests after /healthz fails, for a load balancer to notice")
 	flags.DurationVar(&c.drainTimeout, "drain-timeout", 20*time.Second, "longest time to hand over work after SIGTERM")
+	c.addArchiveFlag(flags, role)
 }
 
 // resolve fills in the defaults that depend on other settings, and checks the result.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"vaselka/internal/archive"
 	"vaselka/internal/cluster/access"
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
@@ -51,6 +52,8 @@ type Node struct {
 	etcd       *metadata.Client
 	directory  *metadata.Directory
 	peerServer *wire.Server
+	// archive is nil without --archive-url.
+	archive *archive.Archive
 	// endpoints holds the paths that every role serves. mux has them too, for the roles that use net/http.
 	endpoints httpserver.Endpoints
 	mux       *http.ServeMux
@@ -148,7 +151,7 @@ func (n *Node) setUp(ctx context.Context) (err error) {
 		return err
 	}
 	n.setUpMonitoring()
-	if err := errors.Join(n.setUpPeerServer(), n.setUpHTTP(), n.setUpPrivateListeners()); err != nil {
+	if err := errors.Join(n.setUpPeerServer(), n.setUpHTTP(), n.setUpPrivateListeners(), n.openArchive()); err != nil {
 		return err
 	}
 	if err := n.role.setUp(n); err != nil {

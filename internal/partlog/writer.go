@@ -139,7 +139,7 @@ func (w *Writer) openGeneration() {
 	w.startRound()
 }
 
-// Append sets a record's Events and starts its replication. It must have the writer's timeline and the next index. An
+// Append sets a record's Events, BroadcastID and EndReason, and starts its replication. It must have the writer's timeline and the next index. An
 // invalid record stops the writer. Append does nothing after the writer has stopped.
 func (w *Writer) Append(record *media.Record) {
 	if w.isStopped() {
@@ -150,6 +150,12 @@ func (w *Writer) Append(record *media.Record) {
 		return
 	}
 	w.events.setEvents(&record.Header, &w.channel.state, w.node.environment.WallTime)
+	if record.Part == 0 {
+		record.BroadcastID = w.channel.state.BroadcastID()
+	}
+	if record.Kind == media.KindEnd {
+		record.EndReason = string(w.endReason)
+	}
 	w.queue = append(w.queue, queuedRecord{record, w.node.readClock()})
 	w.lastAppended = &record.Header
 	w.setSuspended(w.isSuspended && w.canBeSuspended())

@@ -18,12 +18,16 @@ type ChannelSettings struct {
 	SourceDelaySeconds float64 `json:"source_delay,omitempty"`
 	// IsPublic lets the channel play without a token in a cluster that has playback keys.
 	IsPublic bool `json:"public,omitempty"`
+	RecordingSettings
 }
 
 // Validate checks settings that come from outside the cluster.
 func (s ChannelSettings) Validate() error {
 	if s.SourceDelaySeconds < 0 || s.SourceDelaySeconds > maxSourceDelaySeconds {
 		return fmt.Errorf("source_delay is %v, expected 0 to %d seconds", s.SourceDelaySeconds, maxSourceDelaySeconds)
+	}
+	if err := s.validate(); err != nil {
+		return err
 	}
 	return media.ValidateRungTargets(s.Ladder)
 }

@@ -13,6 +13,11 @@ type SettingsPatch struct {
 	IsPassThrough      *bool               `json:"pass_through,omitempty"`
 	SourceDelaySeconds *float64            `json:"source_delay,omitempty"`
 	IsPublic           *bool               `json:"public,omitempty"`
+	IsHistoryOnly      *bool               `json:"history_only,omitempty"`
+	RecordedRungs      *[]string           `json:"recorded_rungs,omitempty"`
+	RetentionSeconds   *int64              `json:"retention_seconds,omitempty"`
+	ThinningSeconds    *int64              `json:"thinning_seconds,omitempty"`
+	ThinnedRung        *string             `json:"thinned_rung,omitempty"`
 }
 
 // UpdateSettings changes a channel's settings, and returns the channel.

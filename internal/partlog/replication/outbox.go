@@ -16,6 +16,8 @@ const OutboxTableName = "webhook-events"
 // EventBatch holds the events of one change of a log state.
 type EventBatch struct {
 	Events []media.Event `json:"events"`
+	// ChannelID is that of the broadcast that the first event belongs to. It is 0 in the batches of earlier releases.
+	ChannelID uint64 `json:"channel_id,string,omitempty"`
 }
 
 // BuildOutboxWrites returns the write, if any, that adds a swap's events to the outbox. It belongs in the swap's transaction.
@@ -25,7 +27,11 @@ func BuildOutboxWrites(states *States, swap partlog.StateSwap) ([]metadata.Claus
 	}
 	// Only one swap replaces a revision. The letter orders the key after those of earlier releases and of their migration.
 	key := fmt.Sprintf("%s/r%019d", swap.Channel, swap.Revision)
-	write, err := metadata.NewTable[EventBatch](states.GetClient(), OutboxTableName).BuildPut(key, EventBatch{swap.Events})
+	batch := EventBatch{Events: swap.Events, ChannelID: swap.Next.ChannelID}
+	if swap.Events[0].BroadcastID == swap.Previous.BroadcastID() {
+		batch.ChannelID = swap.Previous.ChannelID
+	}
+	write, err := metadata.NewTable[EventBatch](states.GetClient(), OutboxTableName).BuildPut(key, batch)
 	return []metadata.Clause{write}, err
 }
 

@@ -1,0 +1,31 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/pflag"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/cluster/topology"
+)
+
+// archiveRoles are those that read or write recordings.
+var archiveRoles = []topology.Role{topology.RoleControl, topology.RoleEdge, topology.RoleRouter}
+
+func (c *commonConfig) addArchiveFlag(flags *pflag.FlagSet, role topology.Role) {
+	if slices.Contains(archiveRoles, role) {
+		flags.StringVar(&c.archiveURL, "archive-url", "", "`URL` of the store of recordings: file:///DIRECTORY or s3://BUCKET/PREFIX")
+	}
+}
+
+// openArchive leaves n.archive nil without --archive-url.
+func (n *Node) openArchive() (err error) {
+	if n.config.archiveURL == "" {
+		return nil
+	}
+	if n.archive, err = archive.Open(n.config.archiveURL); err != nil {
+		return fmt.Errorf("--archive-url: %w", err)
+	}
+	return nil
+}
