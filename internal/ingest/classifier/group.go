@@ -259,6 +259,7 @@ func (c *Classifier) outputPicture(t *videoTrack, output *picture, continuesGrou
 		ownTime = t.outputTime - t.reorderDelay
 	}
 	c.observePicture(t, ownTime, output)
+	ownTime = t.applyDeferral(ownTime)
 	frame.DecodeTime, frame.ContinuesGroup = max(ownTime, t.decodeTime+1), continuesGroup
 	frame.CompositionOffset = int32(output.presentationTime - frame.DecodeTime)
 	if t.decodeTime, t.picturesSinceShift, output.Data = frame.DecodeTime, t.picturesSinceShift+1, nil; !frame.IsLate {

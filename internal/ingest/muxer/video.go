@@ -2,7 +2,6 @@ package muxer
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,7 +20,7 @@ const (
 	// Viewers can join only at a keyframe, so a pause needs a repair after maxJoinableDuration. It becomes a loss after
 	// maxStillDuration, when its keyframe has left the playlist.
 	maxJoinableDuration, maxStillDuration = 3000 * millisecond, 15_000 * millisecond
-	// maxGroupDuration keeps the wait for a reorder group within the packager's loss timeout.
+	// maxGroupDuration keeps the wait for a reorder group within the packager's loss timeout. Skip pictures precede a longer one.
 	maxGroupDuration = 1300 * millisecond
 	// maxReorderDelay bounds the time by which decode times precede presentation times.
 	maxReorderDelay = 600 * millisecond
@@ -89,7 +88,7 @@ func (t *videoTrack) addFrame(frame media.Frame) {
 		t.recordLoss("")
 	}
 	if frame.IsLate {
-		t.recordLoss("pictures arrive after a pause has taken their time, as they do from an encoder with a lookahead")
+		t.recordLoss("pictures arrive after a pause has taken their time")
 	} else if added, isDecodable := t.assembler.assemble(frame); isDecodable {
 		t.waiting = append(t.waiting, added)
 		t.queueGroups(false)
@@ -117,28 +116,53 @@ func (t *videoTrack) queueGroups(isFinal bool) {
 		}
 		slices.Sort(times)
 		isComplete := length < len(t.waiting) || !group[length-1].ContinuesGroup
-		switch duration := times[length-1] - times[0]; {
-		case duration > maxGroupDuration:
-			t.dropGroup(length, fmt.Sprintf("a group of B-frames lasts %v, limit %v", formatTicks(duration), formatTicks(maxGroupDuration)))
-		case !isComplete, !isFinal && t.hasPicture && !t.isLost && times[0]-t.reorderDelay > t.receivedTime+maxFrameDuration:
-			return
-		case t.hasPicture && !t.isLost && times[0] < t.presentationTime-classifier.MaxOverlap:
-			t.dropGroup(length, "the video pauses within a group of B-frames")
-		default:
-			if t.fillInterval(&group[0], times[0]) {
-				t.queueGroup(group, times)
-				t.waiting = slices.Delete(t.waiting, 0, length)
-			} else {
-				t.dropGroup(0, unrepeatableCause)
+		// A long pause within a group precedes it, so the group is due with its last picture.
+		startTime, isDeferred := times[0], times[length-1]-times[0] > maxGroupDuration
+		if isDeferred {
+			startTime = times[length-1] - int64(length-1)*t.interval
+		}
+		if isDeferred && length > 2 && times[length/2]-times[0] > maxFrameDuration && times[length-1]-times[length/2] > maxFrameDuration {
+			t.repairCause = "the video pauses repeatedly within a group of B-frames"
+		}
+		if !isComplete || !isFinal && t.hasPicture && !t.isLost && startTime-t.reorderDelay > t.receivedTime+maxFrameDuration {
+			if isDeferred {
+				t.addPause(t.receivedTime)
 			}
+			return
+		}
+		if isDeferred || t.hasPicture && !t.isLost && startTime < t.presentationTime-classifier.MaxOverlap {
+			t.deferGroup(group, times)
+		}
+		if t.fillInterval(&group[0], times[0]) {
+			t.queueGroup(group, times)
+			t.waiting = slices.Delete(t.waiting, 0, length)
+		} else {
+			t.dropGroups()
 		}
 	}
 }
 
-// dropGroup keeps only the waiting pictures from the next IDR picture on.
-func (t *videoTrack) dropGroup(length int, repairCause string) {
-	remaining, activeSPS := t.waiting[length:], t.assembler.activeSPS
-	t.recordLoss(repairCause)
+// deferGroup moves the pauses within a group to its start, where a skip picture shows the previous group's last picture. It
+// changes the composition offsets of group, and its sorted presentation times.
+func (t *videoTrack) deferGroup(group []picture, times []int64) {
+	hostTimes := slices.Clone(times)
+	for index := len(times) - 2; index >= 0; index-- {
+		interval := hostTimes[index+1] - hostTimes[index]
+		if interval > maxFrameDuration {
+			interval = t.interval
+		}
+		times[index] = times[index+1] - interval
+	}
+	for index := range group {
+		rank, _ := slices.BinarySearch(hostTimes, group[index].getPresentationTime())
+		group[index].CompositionOffset = int32(times[rank] - group[index].DecodeTime)
+	}
+}
+
+// dropGroups keeps only the waiting pictures from the next IDR picture on.
+func (t *videoTrack) dropGroups() {
+	remaining, activeSPS := t.waiting, t.assembler.activeSPS
+	t.recordLoss(unrepeatableCause)
 	if index := slices.IndexFunc(remaining, func(next picture) bool { return next.IsKeyframe }); index >= 0 {
 		t.waiting, t.assembler.activeSPS = remaining[index:], activeSPS
 	}
@@ -302,8 +326,4 @@ func (t *videoTrack) queueSkipPictures(endTime int64) bool {
 // measureGridOffset returns the time since the previous boundary of skip pictures.
 func measureGridOffset(presentationTime int64) int64 {
 	return (presentationTime%skipDuration + skipDuration) % skipDuration
-}
-
-func formatTicks(ticks int64) time.Duration {
-	return media.TicksToDuration(ticks).Round(time.Millisecond)
 }

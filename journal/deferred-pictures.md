@@ -1,0 +1,39 @@
+# Pictures that a still overtakes
+
+## Problem
+
+[The classifier](classifier.md) dropped every picture whose time a published pause had covered. That lost two kinds of intact pictures:
+
+- A live encoder keeps its lookahead until it has captured further pictures. After a still of over 1.25 s, those 0.5 to 1.3 s were lost.
+- A stream that passes through can have skip pictures only between groups of B-frames. A group with a still of over 1.3 s was dropped.
+
+Without a transcoder, either loss lasted until the next keyframe, up to 8.3 s, and took the audio with it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Publish the pause later | Not built. Parts would stop for the whole still. |
+| Give the pictures their true dates | Not built. A date can step back only at a discontinuity, which needs a keyframe. |
+| Play them at four times real time, as the normalizer did | A constant frame rate decimates three of four. |
+| Show the group's later pictures before the still, as for short stills | The still then shows a picture that was captured seconds later. |
+| **Show them after the still, at their own pace** | Chosen |
+
+The timeline has room for exactly these pictures. A pause is measured from arrivals, which a lookahead delays, so it ends one lookahead
+before the time of the first picture after the still. The still in effect starts a lookahead earlier, and nothing is compressed.
+
+The price is an exception to the rule that no picture looks newer than it is. A deferred picture is late by the still, for its date and
+for its audio. It replaces a repetition of an older picture, so a viewer's screen is never older than it was with the loss.
+
+Video that was only delayed must not take this path, because it would stay behind its audio. It arrives faster than it was captured,
+which the classifier sees within 200 ms, and remains a marked loss. So does a lookahead that is flushed because the stream ends in a still.
+
+## Results
+
+`TestLongStillLosesNothing` has 7 encoders, 3 durations and 9 positions in a group. Of its 189 cases, all now store every picture in
+order without a gap or a discontinuity. It failed before the change.
+
+## Wrong guesses
+
+- The pace was first measured from the oldest waiting picture. That can be the start of a group from before the delay, which made a burst of 3 s look paced.
+- At 5 frames/s, the wait for a deferred group caused a gap. The muxer now adds skip pictures as soon as it knows that the group is too long.
