@@ -18,6 +18,7 @@ import (
 type edgeRole struct {
 	config       edge.Config
 	playbackKeys playbackKeyFile
+	cdn          shieldConfig
 }
 
 func (r *edgeRole) addFlags(flags *pflag.FlagSet) {
@@ -31,11 +32,15 @@ func (r *edgeRole) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&socket.SendBufferSize, "send-buffer", 0, "SO_SNDBUF of viewers' sockets in `bytes` (default: automatic)")
 	flags.StringVar(&socket.CongestionControl, "congestion-control", "", "TCP `algorithm` for viewers, such as bbr or cubic (default: the system's)")
 	r.playbackKeys.addFlag(flags)
+	r.cdn.addFlags(flags)
 }
 
 func (r *edgeRole) setUp(node *Node) (err error) {
 	config := r.config
 	if config.TokenKeys, err = r.playbackKeys.load(); err != nil {
+		return err
+	}
+	if config.CDN, err = r.cdn.setUp(node); err != nil {
 		return err
 	}
 	node.self.URL, node.self.TLSURL = omitLoopbackURL(node.self.URL, node.self.TLSURL), omitLoopbackURL(node.self.TLSURL, node.self.URL)

@@ -35,7 +35,10 @@ type Report struct {
 
 // Channel describes one channel on one node. Each component sets the fields that it knows.
 type Channel struct {
+	// ViewerCount includes the viewers who report to the edge through a CDN. The counts of all edges add up.
 	ViewerCount int `json:"viewer_count,omitempty"`
+	// ViewerSeconds is the time that those viewers have watched. It restarts at 0 when the edge subscribes again.
+	ViewerSeconds float64 `json:"viewer_seconds,omitempty"`
 	// Parent is the name of the node that this one receives the channel from. It is empty on the writer.
 	Parent     string `json:"parent,omitempty"`
 	ChildCount int    `json:"child_count,omitempty"`

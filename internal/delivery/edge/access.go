@@ -91,6 +91,8 @@ type requestGrant struct {
 	tokenExpiry time.Time
 	// hasUnverifiableToken reports a token at an edge without playback keys.
 	hasUnverifiableToken bool
+	// isShared reports a URL that names channelID, under which a cache must never get another channel's content.
+	isShared bool
 }
 
 // extendUntil postpones the token's expiry. A cache shares playlists and started segments among viewers, whom the expiry
@@ -111,6 +113,8 @@ func (l *waitList) requiresToken(current *snapshot) bool {
 // checkGrant returns an error response if granted does not hold for the window of current.
 func (l *waitList) checkGrant(granted requestGrant, current *snapshot, now time.Time) *httpserver.Response {
 	switch {
+	case granted.isShared && isOtherChannel(granted.channelID, current.ChannelID):
+		return unconfirmedResponse
 	case !l.requiresToken(current):
 		return nil
 	case granted.hasUnverifiableToken:
@@ -142,7 +146,7 @@ type grantedPlaylist struct {
 // guardPlaylist allocates only for a request with a token. The others share one grantedPlaylist per playlist.
 func (w *waiter) guardPlaylist(playlist *newestPlaylist) httpserver.ResponseSource {
 	list := w.list
-	if !w.grant.tokenExpiry.IsZero() || w.grant.hasUnverifiableToken {
+	if !w.grant.tokenExpiry.IsZero() || w.grant.hasUnverifiableToken || w.grant.isShared {
 		return &grantedPlaylist{playlist, list, w.grant.extendUntil(w.arrival.Add(plainHold))}
 	}
 	for _, shared := range list.publicPlaylists {

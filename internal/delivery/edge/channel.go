@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vaselka/internal/delivery/cdn"
 	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
@@ -18,6 +19,10 @@ type channel struct {
 	snapshot      atomic.Pointer[snapshot]
 	viewers       viewerCounter
 	playerReports cmcd.Counter
+	cdnAudience   cdn.Audience
+	viewingTime   viewingTimeMeter
+	// cacheIdleTime is the time after createdAt from which no cache counts as playing the channel.
+	cacheIdleTime atomic.Int64
 	// waitLists is replaced, never modified, and only with the registry's lock held.
 	waitLists atomic.Pointer[[]*waitList]
 
@@ -67,7 +72,7 @@ func (c *channel) runSubscription(watcher Watcher) {
 // update runs with the fan-out node's lock held, so it leaves all rendering to the first shard that needs it.
 func (c *channel) update(view fanout.View) {
 	if view.ViewerCount != nil {
-		view.ViewerCount.Store(int64(c.viewers.count()))
+		view.ViewerCount.Store(int64(c.estimateDemand(time.Now())))
 	}
 	c.snapshot.Store(newSnapshot(c, view, c.snapshot.Load()))
 	for _, list := range *c.waitLists.Load() {

@@ -70,6 +70,7 @@ type Config struct {
 	// TokenKeys, if set, makes every channel that is not public require a token. Without it, the edge refuses the channels
 	// for which the catalog or the writer requires one.
 	TokenKeys *token.Keys
+	CDN       CDNConfig
 	Socket    httpserver.SocketOptions
 	// Endpoints serves the other paths, such as /healthz and /metrics.
 	Endpoints  httpserver.Endpoints
@@ -181,7 +182,8 @@ func (e *Edge) FillReport(report *status.Report) {
 			continue
 		}
 		report.UpdateChannel(channel.name, func(entry *status.Channel) {
-			entry.ViewerCount, entry.IsStale = channel.viewers.count(), entry.IsStale || isStale
+			entry.ViewerCount, entry.IsStale = channel.countViewers(now), entry.IsStale || isStale
+			entry.ViewerSeconds = channel.measureViewingTime(now).Seconds()
 			entry.Audience = channel.playerReports.Summarize(now)
 		})
 	}

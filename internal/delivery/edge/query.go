@@ -19,8 +19,8 @@ const shortIdleParameter = "short-idle"
 
 // query holds the parameters that the edge reads. It ignores all others, as HLS requires.
 type query struct {
-	isSwipe, isShortIdle bool
-	isBlocking           bool
+	isSwipe, isShortIdle  bool
+	isBlocking, isCounted bool
 	// skipVariant holds the flags that _HLS_skip selects.
 	skipVariant playlistVariant
 	target      media.Position
@@ -49,6 +49,8 @@ func parseQuery(text string) (query, error) {
 			parsed.streamID = media.StreamID(id)
 		case frontend.SwipeParameter:
 			parsed.isSwipe = true
+		case countedParameter:
+			parsed.isCounted = true
 		case shortIdleParameter:
 			parsed.isShortIdle = true
 		case "_HLS_skip":

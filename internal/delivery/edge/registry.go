@@ -37,7 +37,7 @@ func (r *channelRegistry) attach(name string, list *waitList) bool {
 	defer r.mutex.Unlock()
 	if list.channel = r.channels[name]; list.channel == nil {
 		isKnown := r.config.IsBroadcasting == nil || r.config.IsBroadcasting(name)
-		if r.isClosed || !r.hasMemory(list.opener.openedListCount) || !isKnown && len(r.unknown) >= maxUnknownChannelCount {
+		if r.isClosed || !r.hasMemory(list.opener.countChargedLists()) || !isKnown && len(r.unknown) >= maxUnknownChannelCount {
 			return false
 		}
 		created := newChannel(name, r.config)
@@ -82,6 +82,13 @@ func (r *channelRegistry) detach(list *waitList) {
 		delete(r.channels, shared.name)
 		r.unknown = slices.DeleteFunc(r.unknown, func(other *channel) bool { return other == shared })
 	}
+}
+
+// find returns nil unless the edge is subscribed to the named channel.
+func (r *channelRegistry) find(name string) *channel {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.channels[name]
 }
 
 func (r *channelRegistry) list() []*channel {

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
+	"vaselka/internal/delivery/cdn"
 	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/delivery/edge/admission"
 	"vaselka/internal/delivery/frontend"
@@ -59,9 +61,17 @@ func (g *grant) isRevokedBy(entry CatalogEntry) bool {
 
 // ServeRequest implements httpserver.Session.
 func (s *session) ServeRequest(stream httpserver.Stream, request *httpserver.Request) {
-	target, response, isPlayback := s.shard.dispatcher.Dispatch(stream, request)
-	if isPlayback {
-		response = s.startPlaybackRequest(stream, request, target)
+	var shared *sharedStream
+	var response *httpserver.Response
+	if strings.HasPrefix(request.Path, cdn.PathPrefix) && request.Method != http.MethodOptions {
+		shared, response = s.openSharedStream(stream, request)
+		stream = shared
+	}
+	if response == nil {
+		target, dispatched, isPlayback := s.shard.dispatcher.Dispatch(stream, request)
+		if response = dispatched; isPlayback {
+			response = s.startPlaybackRequest(stream, request, target, shared)
+		}
 	}
 	if response != nil {
 		s.shard.requestCounts[otherResource][classifyResponse(response)]++
@@ -69,8 +79,9 @@ func (s *session) ServeRequest(stream httpserver.Stream, request *httpserver.Req
 	}
 }
 
-// startPlaybackRequest returns an immediate response, or nil once a wait list has taken over the stream.
-func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpserver.Request, target frontend.Target) *httpserver.Response {
+// startPlaybackRequest returns an immediate response, or nil once a wait list has taken over the stream. shared is
+// stream for a request below cdn.PathPrefix, and otherwise nil.
+func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpserver.Request, target frontend.Target, shared *sharedStream) *httpserver.Response {
 	channelName, resourceName := target.Channel, target.Resource
 	if s.shard.edge.isDraining.Load() {
 		return drainingResponse
@@ -79,7 +90,8 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		s.grant = grant{} // The rest of a public grant would round down to a lifetime of 0.
 	}
 	entry := s.shard.edge.findChannel(channelName)
-	if response := s.authorize(target.Token, channelName, entry, request.LatestArrival); response != nil {
+	granted, response := s.authorizeRequest(request, target, shared, entry)
+	if response != nil {
 		return response
 	}
 	if resourceName == authorizationName {
@@ -93,15 +105,18 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	if err != nil {
 		return frontend.NewError(http.StatusBadRequest, err.Error())
 	}
-	if resource.Kind == hls.ResourcePlaylist && parsedQuery.isBlocking {
+	if resource.Kind == hls.ResourcePlaylist && parsedQuery.isBlocking && !target.IsLongHold {
 		stream.MarkBounded()
 	}
-	if parsedQuery.isShortIdle {
+	if shared != nil {
+		shared.classifyRequest(resource.Kind, parsedQuery.isBlocking)
+	} else if parsedQuery.isShortIdle {
 		s.connection.ShortenIdleTimeout()
 	}
 	now := request.LatestArrival
 	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range, viewer: &s.viewer, rank: s.viewer.Rank}
-	pending.isHead, pending.needsLength = request.Method == http.MethodHead, request.IsHTTP10
+	// Varnish ends a streamed response as if it were complete when its fetch fails.
+	pending.isHead, pending.needsLength = request.Method == http.MethodHead, request.IsHTTP10 || shared != nil
 	isMedia := !pending.isPlaylist() && !pending.isHead
 	refusal := closingRefusedResponse
 	if request.IsTLS || request.IsHTTP2 {
@@ -112,6 +127,9 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	}
 	if isMedia && !s.viewer.IsEstablished() {
 		pending.refusal = refusal
+	}
+	if s.viewer.IsCache() && !s.shard.admitCacheChannel(channelName, now) {
+		return shieldFullResponse
 	}
 	list := s.shard.waitLists[channelName]
 	if list == nil {
@@ -127,8 +145,13 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	} else if request.AcceptsEncoding("gzip") {
 		pending.variant = variantGzip
 	}
+	if s.viewer.IsCache() || shared != nil {
+		list.channel.cacheIdleTime.Store(int64(now.Sub(list.channel.createdAt) + idleChannelTimeout))
+	}
 	var report cmcd.Report
-	if request.CMCD != "" || parsedQuery.escapedCMCD != "" {
+	if shared != nil {
+		s.recordSharedRequest(shared, list.channel, parsedQuery.escapedCMCD, now)
+	} else if request.CMCD != "" || parsedQuery.escapedCMCD != "" {
 		report = cmcd.Parse(request.CMCD, parsedQuery.escapedCMCD)
 	}
 	if report.HasMeasurements {
@@ -142,7 +165,12 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		list.channel.playerReports.Add(report, now)
 	}
 	if resource.Kind == hls.ResourcePlaylist {
-		s.recordPlaylistRequest(list.channel, viewerID(report.SessionHash), now)
+		if parsedQuery.isCounted {
+			report.SessionHash = uint64(countedViewer)
+		}
+		if shared == nil {
+			s.recordPlaylistRequest(list.channel, viewerID(report.SessionHash), now)
+		}
 		pending.variant, pending.streamID = pending.variant|parsedQuery.skipVariant, parsedQuery.streamID
 		if parsedQuery.isBlocking {
 			pending.variant, pending.target = pending.variant|variantBlocking, parsedQuery.target
@@ -151,7 +179,9 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		}
 	}
 	pending.deadline = request.EarliestArrival.Add(pending.hold(s.shard.stalls.blockingHold()))
-	pending.grant = requestGrant{s.grant.channelID, s.grant.tokenExpiry, s.shard.edge.tokenKeys == nil && target.Token != ""}
+	if pending.grant = granted; target.IsLongHold && pending.variant&variantBlocking != 0 {
+		pending.deadline = request.EarliestArrival.Add(longHold)
+	}
 	list.access.update(entry, now)
 	list.add(&pending, now)
 	return nil
@@ -219,4 +249,4 @@ func (s *session) Close() {
 }
 
 // IsAdmitted implements httpserver.Session.
-func (s *session) IsAdmitted() bool { return s.viewer.IsPlaying() }
+func (s *session) IsAdmitted() bool { return s.viewer.IsPlaying() || s.viewer.IsCache() }

@@ -33,6 +33,7 @@ type shard struct {
 	requestCounts   requestCounts
 	lastReport      time.Time
 	stalls          holdEstimator
+	sharedHeads     map[sharedHeadKey]*httpserver.Head
 	// isStarved is the only member that other goroutines read.
 	isStarved atomic.Bool
 }

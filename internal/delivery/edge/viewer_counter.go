@@ -31,10 +31,17 @@ func (c *viewerCounter) add(id viewerID, delta int) {
 	}
 }
 
+// count leaves out the connections of countedViewer.
 func (c *viewerCounter) count() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.connectionCounts) + max(c.connectionCounts[anonymousViewer]-1, 0)
+	return len(c.connectionCounts) + max(c.connectionCounts[anonymousViewer]-1, 0) - min(c.connectionCounts[countedViewer], 1)
+}
+
+func (c *viewerCounter) countConnections(id viewerID) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.connectionCounts[id]
 }
 
 func (s *session) setViewedChannel(viewed *channel, id viewerID) {

@@ -16,6 +16,8 @@ const (
 	// mediaHold lets a request that runs ahead of the preload hint outlast a takeover or the marking of a loss.
 	// ExoPlayer abandons a rung for 60 s after a 503 for a hinted part.
 	mediaHold = 4 * time.Second
+	// longHold is the three target durations that HLS allows a blocking request.
+	longHold = 3 * time.Second
 )
 
 // waiter is a parsed request that has not been answered.

@@ -22,9 +22,22 @@ const (
 	errorDelay   = 250 * time.Millisecond
 )
 
-// Target is the path /t/{Token}/live/{Channel}/{Resource}, in which the token is optional.
+// LongHoldPrefix selects the hold of three target durations that HLS allows a blocking request. It is part of the path,
+// so that the relative URIs of rendition reports inherit it.
+const LongHoldPrefix = "/long-hold"
+
+// Target is the path /t/{Token}/long-hold/live/{Channel}/{Resource}, in which the token and LongHoldPrefix are optional.
 type Target struct {
 	Token, Channel, Resource string
+	IsLongHold               bool
+}
+
+// CutLongHoldPrefix returns path without LongHoldPrefix, and whether it had that.
+func CutLongHoldPrefix(path string) (remainder string, isLongHold bool) {
+	if strings.HasPrefix(path, LongHoldPrefix+hls.PathPrefix) {
+		return path[len(LongHoldPrefix):], true
+	}
+	return path, false
 }
 
 // Dispatcher belongs to one worker.
@@ -51,6 +64,7 @@ type ErrorCounter struct {
 // to Respond, which is nil if an endpoint has taken over the stream.
 func (d *Dispatcher) Dispatch(stream httpserver.Stream, request *httpserver.Request) (Target, *httpserver.Response, bool) {
 	tokenText, path := token.CutPathPrefix(request.Path)
+	path, isLongHold := CutLongHoldPrefix(path)
 	remainder, isPlayback := strings.CutPrefix(path, hls.PathPrefix)
 	switch {
 	case request.Method == http.MethodOptions:
@@ -59,7 +73,7 @@ func (d *Dispatcher) Dispatch(stream httpserver.Stream, request *httpserver.Requ
 		return Target{}, unknownMethodResponse, false
 	case isPlayback:
 		channel, resource, _ := strings.Cut(remainder, "/")
-		return Target{tokenText, channel, resource}, nil, true
+		return Target{tokenText, channel, resource, isLongHold}, nil, true
 	}
 	endpoint := d.Endpoints.Find(path)
 	if endpoint == nil {

@@ -35,10 +35,12 @@ const (
 var (
 	AllowOriginField = httpserver.Field{Name: "Access-Control-Allow-Origin", Value: "*"}
 	NoStoreField     = httpserver.Field{Name: "Cache-Control", Value: "no-store"}
-	VaryField        = httpserver.Field{Name: "Vary", Value: "Accept-Encoding"}
-	GzipField        = httpserver.Field{Name: "Content-Encoding", Value: "gzip"}
-	PlainTextField   = httpserver.Field{Name: "Content-Type", Value: "text/plain; charset=utf-8"}
-	allowField       = httpserver.Field{Name: "Allow", Value: "GET, HEAD, OPTIONS"}
+	// PrivateField is NoStoreField for the caches that obey only "private" or a lifetime.
+	PrivateField   = httpserver.Field{Name: "Cache-Control", Value: "private, no-store, max-age=0"}
+	VaryField      = httpserver.Field{Name: "Vary", Value: "Accept-Encoding"}
+	GzipField      = httpserver.Field{Name: "Content-Encoding", Value: "gzip"}
+	PlainTextField = httpserver.Field{Name: "Content-Type", Value: "text/plain; charset=utf-8"}
+	allowField     = httpserver.Field{Name: "Allow", Value: "GET, HEAD, OPTIONS"}
 )
 
 // UnknownPathResponse answers a path that names no resource.

@@ -80,9 +80,9 @@ func cutString(block []byte) (literal encodedPath, remainder []byte, isComplete 
 type requestTemplate struct {
 	shape blockShape
 	// sizeWithoutPath is the header list size less the length of the path's value.
-	sizeWithoutPath                                 int
-	method, acceptEncoding, ranges, cmcd, userAgent string
-	isForwardedTLS                                  bool
+	sizeWithoutPath                                            int
+	method, acceptEncoding, ranges, cmcd, userAgent, cdnSecret string
+	isForwardedTLS                                             bool
 }
 
 // pathCache maps Huffman-coded paths to their text. A path replaces any other with the same index.
@@ -124,7 +124,7 @@ func (d *headerDecoder) decodeBlock(block []byte, fields *fieldCollector, paths 
 		fields.isMalformed = !fields.addPseudoField(hpack.HeaderField{Name: ":path", Value: text})
 		request.Method, request.AcceptEncoding = template.method, template.acceptEncoding
 		request.Range, request.CMCD, request.UserAgent = template.ranges, template.cmcd, template.userAgent
-		request.IsForwardedTLS = template.isForwardedTLS
+		request.IsForwardedTLS, request.CDNSecret = template.isForwardedTLS, template.cdnSecret
 		return err
 	}
 	*template = requestTemplate{}
@@ -137,7 +137,7 @@ func (d *headerDecoder) decodeBlock(block []byte, fields *fieldCollector, paths 
 		}
 	}
 	if isSplit && fields.isValid() && fields.size <= maxHeadSize && request.IfNoneMatch == "" && request.contentLengths == nil {
-		*template = requestTemplate{shape, fields.size - fields.pathSize, request.Method, request.AcceptEncoding, request.Range, request.CMCD, request.UserAgent, request.IsForwardedTLS}
+		*template = requestTemplate{shape, fields.size - fields.pathSize, request.Method, request.AcceptEncoding, request.Range, request.CMCD, request.UserAgent, request.CDNSecret, request.IsForwardedTLS}
 	}
 	return d.decoder.Close()
 }

@@ -23,6 +23,7 @@ type Request struct {
 	CMCD           string
 	IfNoneMatch    string
 	UserAgent      string
+	CDNSecret      string
 	IsTLS, IsHTTP2 bool
 	// IsForwardedTLS means that X-Forwarded-Proto or Forwarded names https. Any client can send those.
 	IsForwardedTLS bool
@@ -67,6 +68,8 @@ func (r *Request) addField(name, value string) {
 		r.IfNoneMatch = joinValues(&r.joined.ifNoneMatch, r.IfNoneMatch, value)
 	case "user-agent":
 		r.UserAgent = value
+	case "vaselka-cdn-secret":
+		r.CDNSecret = value
 	case "x-forwarded-proto":
 		r.IsForwardedTLS = r.IsForwardedTLS || strings.HasPrefix(strings.ToLower(value), "https")
 	case "forwarded":

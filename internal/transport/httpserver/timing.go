@@ -9,7 +9,12 @@ import (
 // can tell a late server from a queue on its link. Only differences between values have a meaning.
 const timingFieldName = "Server-Timing"
 
-var timingEpoch = time.Now()
+// timingEpoch is the Unix epoch on the monotonic clock. The values of the edges behind one CDN therefore agree as well as
+// their wall clocks did when they started.
+var timingEpoch = func() time.Time {
+	now := time.Now()
+	return now.Add(-time.Duration(now.UnixNano()))
+}()
 
 func formatTimingValue(milliseconds int64) string {
 	return "sent;dur=" + strconv.FormatInt(milliseconds, 10)

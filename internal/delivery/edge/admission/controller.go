@@ -68,9 +68,10 @@ type Controller struct {
 	sources     *sourceTable
 
 	// mutex guards the remaining members.
-	mutex     sync.Mutex
-	updatedAt time.Duration
-	link      linkEstimator
+	mutex        sync.Mutex
+	updatedAt    time.Duration
+	link         linkEstimator
+	cacheCeiling float64
 }
 
 // Status is the result of an update.
@@ -84,6 +85,9 @@ type Status struct {
 	// CongestedShare is the share of congested sockets.
 	CongestedShare float64
 	Link           httpserver.Link
+	// CacheLoad is above 1 if caches, with the direct viewers on their lowest rung, exceed the target of the link or of a
+	// worker's processor. CacheCeiling is the bitrate ceiling of the caches' viewers in bit/s, or infinite.
+	CacheLoad, CacheCeiling float64
 
 	linkFairBitrate float64
 	// isLinkSuspect makes the workers read the state of every socket.
@@ -93,6 +97,7 @@ type Status struct {
 // NewController returns the controller of an edge without viewers.
 func NewController(config Config) *Controller {
 	c := &Controller{config: config, link: newLinkEstimator(config.LinkBitrate), sources: &sourceTable{seed: maphash.MakeSeed()}}
+	c.cacheCeiling = math.Inf(1)
 	for range config.WorkerCount {
 		c.workers = append(c.workers, newWorker(c))
 	}
@@ -121,10 +126,11 @@ func (c *Controller) updateIfDue(now time.Duration) {
 
 func (c *Controller) updateStatus(now time.Duration) {
 	var (
-		total             demand
-		sockets           socketSummary
-		processor         = allocation{fairBitrate: math.Inf(1)}
-		saturatedCapacity float64
+		total                   demand
+		sockets                 socketSummary
+		processor               = allocation{fairBitrate: math.Inf(1)}
+		saturatedCapacity       float64
+		cacheBitrate, cacheLoad float64
 	)
 	for _, worker := range c.workers {
 		load := worker.load.Load()
@@ -134,16 +140,21 @@ func (c *Controller) updateStatus(now time.Duration) {
 		processor.fullRateCapacity += load.processor.fullRateCapacity
 		processor.minRateCapacity += load.processor.minRateCapacity
 		saturatedCapacity += load.saturatedCapacity
+		cacheBitrate, cacheLoad = cacheBitrate+load.cacheBitrate, max(cacheLoad, load.cacheLoad)
 	}
 	c.link.update(c.updatedAt, now, sockets)
+	elapsed := now - c.updatedAt
 	c.updatedAt = now
 	rates := c.link.calculateRates(total.minBitrate + total.viewerCount*total.overheadBitrate)
-	link := total.allocate(linkThresholds.target*rates.ceilings, rates.admission, total.overheadBitrate)
+	link := total.allocate(max(linkThresholds.target*rates.ceilings-cacheBitrate, 0), max(rates.admission-cacheBitrate, 0), total.overheadBitrate)
+	cacheLoad = max(cacheLoad, total.calculateCacheLoad(cacheBitrate, linkThresholds.target*rates.ceilings, total.overheadBitrate))
+	c.cacheCeiling = updateCacheCeiling(c.cacheCeiling, cacheLoad, elapsed)
 
 	status := &Status{
 		FairBitrate: min(processor.fairBitrate, link.fairBitrate), linkFairBitrate: link.fairBitrate,
 		CongestedShare: sockets.calculateCongestedShare(), isLinkSuspect: c.link.isSuspect(now),
-		Link: httpserver.Link{PacingBitrate: rates.pacing, IsCongested: c.link.isCongested(now)},
+		Link:      httpserver.Link{PacingBitrate: rates.pacing, IsCongested: c.link.isCongested(now)},
+		CacheLoad: cacheLoad, CacheCeiling: c.cacheCeiling,
 	}
 	// A new viewer can try again when the estimate has grown. One who was playing would stall, and gets the upper estimate.
 	for priority, capacity := range [priorityCount]float64{processor.minRateCapacity, saturatedCapacity, saturatedCapacity} {

@@ -13,6 +13,9 @@ const (
 // ReserveUpstream reports whether the connection may make the edge receive a further duration of one rung. While closed
 // connections have left much debt, it gets only half of maxUpstreamDebt, which pays for one new rung.
 func (v *Viewer) ReserveUpstream(duration, now time.Duration) bool {
+	if v.isCache {
+		return true
+	}
 	debt := max(v.upstreamDebtEnd-now, 0)
 	if debt > maxUpstreamDebt || v.worker.unpaidDebtEnd-now > maxUpstreamDebt && debt+duration > maxUpstreamDebt/2 {
 		return false

@@ -48,6 +48,8 @@ type Viewer struct {
 	// isAccepted means that Admit has accepted the last request, and hasStarted that a playable response has begun. isTracked means that the
 	// viewer is in worker.viewers, and isPlaying that it is included in the controller's count.
 	isAccepted, hasStarted, isTracked, isPlaying bool
+	// isCache means that the connection is in worker.caches instead, and is never a viewer.
+	isCache bool
 
 	socket socketHistory
 }
@@ -104,7 +106,7 @@ func (v *Viewer) StartMedia(isPlayable bool, now time.Duration) bool {
 
 // WaitForMedia keeps a viewer counted whose channel has nothing to send, because it will resume without being admitted again.
 func (v *Viewer) WaitForMedia(now time.Duration) {
-	if v.IsEstablished() && v.output.MediaSize > 0 {
+	if v.IsEstablished() && !v.isCache && v.output.MediaSize > 0 {
 		v.bufferEnd = max(v.bufferEnd, now+reloadTimeout)
 		v.setPlaying(true)
 	}
@@ -123,6 +125,9 @@ func (v *Viewer) IsPlaying() bool { return v.isPlaying }
 
 // Close must be called when the connection has closed.
 func (v *Viewer) Close() {
+	if v.isCache {
+		v.collectCacheOutput()
+	}
 	v.setPlaying(false)
 	v.transferUpstreamDebt()
 	v.connection = nil

@@ -45,6 +45,10 @@ type Worker struct {
 	controller *Controller
 	// viewers also holds those that have closed since the last update.
 	viewers []*Viewer
+	caches  []*Viewer
+	// cacheOutput is the output to caches since the last update, and cacheUsage its moving average.
+	cacheOutput httpserver.Output
+	cacheUsage  cacheUsage
 	// load is the only member that other goroutines read.
 	load atomic.Pointer[workerLoad]
 
@@ -76,6 +80,8 @@ type workerLoad struct {
 	// saturatedCapacity is processor.minRateCapacity with the batchingGain.
 	saturatedCapacity float64
 	sockets           socketSummary
+	// cacheLoad is Status.CacheLoad for the worker's processor.
+	cacheBitrate, cacheLoad float64
 }
 
 func newWorker(controller *Controller) *Worker {
@@ -121,6 +127,7 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 		updateAverage(&w.responseRate, responseRate)
 		updateAverage(&w.overheadBitrate, overheadBitrate)
 	}
+	w.measureCaches(elapsedSeconds, weight)
 	w.handshakeBacklog = max(usage.HandshakeBacklog, (1-weight)*w.handshakeBacklog)
 	w.updatedAt, w.previous = now, usage
 	w.publishLoad(load)
@@ -137,7 +144,10 @@ func (w *Worker) publishLoad(load *workerLoad) {
 	responseRate := min((w.responseRate+typicalResponseRate)/(w.viewerCount+1), typicalResponseRate)
 	load.demand.overheadBitrate = (w.overheadBitrate + typicalOverheadBitrate) / (w.viewerCount + 1)
 	target := processorThresholds.target - maxHandshakeShare*w.handshakeBacklog
-	load.processor = load.demand.allocate(target*capacity, capacity, responseWork*responseRate)
+	cacheWork := w.cacheUsage.workRate
+	load.processor = load.demand.allocate(max(target*capacity-cacheWork, 0), max(capacity-cacheWork, 0), responseWork*responseRate)
+	load.cacheBitrate = w.cacheUsage.bitrate
+	load.cacheLoad = load.demand.calculateCacheLoad(cacheWork, processorThresholds.target*capacity, responseWork*responseRate)
 	load.saturatedCapacity = load.processor.minRateCapacity * (1 + batchingGain*min((1-w.utilization)/(1-processorThresholds.limits[PriorityNew]), 1))
 	if limit := processorThresholds.limits[PriorityFailover]; w.utilization < limit {
 		w.recentCapacity = max(w.recentCapacity, load.processor.minRateCapacity/limit)

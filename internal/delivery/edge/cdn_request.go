@@ -1,0 +1,137 @@
+package edge
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"vaselka/internal/delivery/cdn"
+	"vaselka/internal/delivery/cmcd"
+	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/httpserver"
+)
+
+// A request from a cache differs in two independent ways. Its secret exempts the connection from the limits of one viewer.
+// A path below cdn.PathPrefix selects the responses that an ordinary cache may share.
+
+// attemptParameter counts a player's refusals since the last new part, so that its retry finds no cached error.
+const attemptParameter = "attempt"
+
+var (
+	unknownSecretResponse = frontend.NewError(http.StatusForbidden,
+		"this request needs the header field "+cdn.SecretHeader+", with a secret from the edge's --cdn-secret-file")
+	unknownCDNPathResponse   = frontend.NewError(http.StatusNotFound, "unknown path: expected /cdn/{channel ID}/live/{channel}/, as a router lists it")
+	invalidAccessKeyResponse = frontend.NewError(http.StatusForbidden, "the path's access key is not that of this CDN and channel")
+	shieldFullResponse       = frontend.NewRetryLater(frontend.ReasonOverloaded, "this edge lacks the bandwidth or the CPU time for another channel of a CDN")
+)
+
+// CDNConfig configures an edge's service to CDNs.
+type CDNConfig struct {
+	// Secrets authenticates the CDNs. Without any, a CDN's connections are admitted like those of viewers.
+	Secrets cdn.Secrets
+	// IsShield refuses the playback requests that have no secret.
+	IsShield bool
+	// IsClosed reports that the viewers of the named CDN should leave it. It must not block, and may be nil.
+	IsClosed func(name string) bool
+}
+
+// authenticateCache returns the name of the CDN that has sent request, which is empty for a viewer, or an error response.
+func (s *session) authenticateCache(request *httpserver.Request, needsSecret bool) (name string, refusal *httpserver.Response) {
+	config := &s.shard.edge.channels.config.CDN
+	if len(config.Secrets) == 0 || request.CDNSecret == "" && !needsSecret && !config.IsShield {
+		return "", nil
+	}
+	name, isKnown := config.Secrets.FindName(request.CDNSecret)
+	if !isKnown {
+		return "", unknownSecretResponse
+	}
+	s.viewer.MarkCache()
+	return name, nil
+}
+
+// openSharedStream returns the stream of a request below cdn.PathPrefix, and removes the prefix from request.Path. The
+// caller must send the response unless it is nil.
+func (s *session) openSharedStream(stream httpserver.Stream, request *httpserver.Request) (*sharedStream, *httpserver.Response) {
+	shared := &sharedStream{Stream: stream, shard: s.shard, hasValidator: strings.Contains(request.IfNoneMatch, mediaEntityTag)}
+	for parameter := range strings.SplitSeq(request.Query, "&") {
+		switch name, value, _ := strings.Cut(parameter, "="); name {
+		case attemptParameter:
+			shared.hasAttempt = true
+		case cdn.ReportParameter:
+			shared.report, shared.hasReport = cdn.ParseReport(value), true
+		}
+	}
+	var isValid bool
+	var refusal *httpserver.Response
+	if shared.cdnName, refusal = s.authenticateCache(request, true); refusal != nil {
+		return shared, refusal
+	}
+	shared.prefix, request.Path, isValid = cdn.CutPrefix(request.Path)
+	// A token in the path would be cached beyond its expiry, and the other endpoints must stay as private as the edge is.
+	if path, _ := frontend.CutLongHoldPrefix(request.Path); !isValid || !strings.HasPrefix(path, hls.PathPrefix) {
+		return shared, unknownCDNPathResponse
+	}
+	return shared, nil
+}
+
+// authorizeRequest returns the access of a playback request, or an error response. shared may be nil.
+func (s *session) authorizeRequest(request *httpserver.Request, target frontend.Target, shared *sharedStream, entry CatalogEntry) (requestGrant, *httpserver.Response) {
+	keys, now := s.shard.edge.tokenKeys, request.LatestArrival
+	switch {
+	case shared == nil:
+		if _, refusal := s.authenticateCache(request, false); refusal != nil {
+			return requestGrant{}, refusal
+		}
+	case isOtherChannel(shared.prefix.ChannelID, entry.ID) && s.shard.edge.isCatalogRecent(now):
+		return requestGrant{}, endedStreamResponse
+	case shared.prefix.AccessKey == "":
+	case keys == nil:
+		return requestGrant{}, frontend.NoPlaybackKeysResponse
+	case shared.cdnName == "":
+		return requestGrant{}, unknownSecretResponse
+	case !keys.VerifyCDNAccessKey(shared.prefix.AccessKey, shared.cdnName, target.Channel, shared.prefix.ChannelID):
+		return requestGrant{}, invalidAccessKeyResponse
+	default:
+		return requestGrant{channelID: shared.prefix.ChannelID, tokenExpiry: now.Add(time.Minute), isShared: true}, nil
+	}
+	if refusal := s.authorize(target.Token, target.Channel, entry, now); refusal != nil {
+		return requestGrant{}, refusal
+	}
+	if shared != nil {
+		return requestGrant{channelID: shared.prefix.ChannelID, isShared: true}, nil
+	}
+	return requestGrant{channelID: s.grant.channelID, tokenExpiry: s.grant.tokenExpiry, hasUnverifiableToken: keys == nil && target.Token != ""}, nil
+}
+
+// countChargedLists returns the channels that count against maxChannelsPerConnection.
+func (s *session) countChargedLists() int {
+	if s.viewer.IsCache() {
+		return 0
+	}
+	return s.openedListCount
+}
+
+// admitCacheChannel reports whether a cache may request the named channel. A full edge keeps serving those that caches play.
+func (s *shard) admitCacheChannel(name string, now time.Time) bool {
+	if s.edge.admission.Status().CacheLoad <= 1 {
+		return true
+	}
+	served := s.edge.channels.find(name)
+	return served != nil && served.isPlayedByCache(now)
+}
+
+// recordSharedRequest counts the report of a request below cdn.PathPrefix. CMCD without a report is ignored: it belongs
+// to whichever viewer happened to miss the cache.
+func (s *session) recordSharedRequest(shared *sharedStream, served *channel, escapedCMCD string, now time.Time) {
+	if shared.channel = served; !shared.hasReport {
+		return
+	}
+	served.cdnAudience.Add(shared.report, now.Sub(served.createdAt))
+	if report := cmcd.Parse("", escapedCMCD); report.HasMeasurements {
+		s.shard.edge.metrics.observePlayerReport(report)
+		// All viewers have the cache's address, so stalls cannot be limited by their source. Their missed time counts.
+		report.HasStalled = false
+		served.playerReports.Add(report, now)
+	}
+}

@@ -1,0 +1,177 @@
+package edge
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"vaselka/internal/delivery/cdn"
+	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/httpserver"
+)
+
+// The values of Cache-Control below cdn.PathPrefix (journal/cdn-responses.md). Varnish serves an object for 10 s after
+// its expiry unless stale-while-revalidate says otherwise, and Fastly obeys "private" but not "no-store".
+const (
+	neverStale = ", must-revalidate, stale-while-revalidate=0, stale-if-error=0"
+	// shortLifetime is the least with which a cache coalesces requests.
+	shortLifetime = "public, max-age=1" + neverStale
+	// mediaLifetime bounds the time for which each tier still serves the media of a channel that was taken down.
+	mediaLifetime = "public, max-age=10, immutable" + neverStale
+)
+
+// mediaEntityTag is valid for all media, because the bytes under a name never change.
+const mediaEntityTag = `"immutable"`
+
+// leaveDuration is the time over which the viewers of a closed CDN spread their moves.
+const leaveDuration = 10 * time.Second
+
+// sharedStream gives each response the head that makes an ordinary cache keep the promises.
+type sharedStream struct {
+	httpserver.Stream
+	shard   *shard
+	prefix  cdn.Prefix
+	cdnName string
+	// channel is nil until the request has reached it.
+	channel *channel
+	report  cdn.Report
+	// hasValidator reports that If-None-Match has mediaEntityTag.
+	hasReport, hasAttempt, hasValidator bool
+	// isReusable reports a playlist whose URL says how new it must be. Any other must be newer than its request.
+	isMedia, isReusable bool
+	source              httpserver.ResponseSource
+}
+
+// expiringSharedStream is a sharedStream whose source is an httpserver.ExpiringSource.
+type expiringSharedStream struct{ *sharedStream }
+
+// sharedHeadKey holds everything that the head of a shared response depends on.
+type sharedHeadKey struct {
+	head                                    *httpserver.Head
+	status                                  int
+	cacheControl                            string
+	hasEntityTag, isMediaPlaylist, isClosed bool
+	reportInterval                          time.Duration
+	ceilingKbps                             int
+}
+
+func (s *sharedStream) classifyRequest(kind hls.ResourceKind, isBlocking bool) {
+	s.isMedia = kind != hls.ResourcePlaylist && kind != hls.ResourceMultivariant
+	// All viewers ask for a changed ladder at once, and give the segment of the change as their attempt.
+	s.isReusable = kind == hls.ResourcePlaylist && isBlocking || kind == hls.ResourceMultivariant && s.hasAttempt
+}
+
+// Respond implements httpserver.Stream.
+func (s *sharedStream) Respond(source httpserver.ResponseSource, priority httpserver.Priority) {
+	s.source = source
+	if _, isExpiring := source.(httpserver.ExpiringSource); isExpiring {
+		s.Stream.Respond(expiringSharedStream{s}, priority)
+	} else {
+		s.Stream.Respond(s, priority)
+	}
+}
+
+// Begin implements httpserver.Stream. Only a HEAD request for a segment in progress gets here.
+func (s *sharedStream) Begin(response *httpserver.Response) {
+	s.isMedia = false
+	s.Stream.Begin(s.convertResponse(response))
+}
+
+// Response implements httpserver.ResponseSource.
+func (s *sharedStream) Response() *httpserver.Response { return s.convertResponse(s.source.Response()) }
+
+// GetExpiry implements httpserver.ExpiringSource.
+func (s expiringSharedStream) GetExpiry() time.Time {
+	return s.source.(httpserver.ExpiringSource).GetExpiry()
+}
+
+// GetRefusal implements httpserver.ExpiringSource.
+func (s expiringSharedStream) GetRefusal() *httpserver.Response {
+	return s.convertResponse(s.source.(httpserver.ExpiringSource).GetRefusal())
+}
+
+func (s *sharedStream) convertResponse(response *httpserver.Response) *httpserver.Response {
+	key := sharedHeadKey{head: response.Head, status: response.Status(), cacheControl: frontend.PrivateField.Value}
+	switch status := response.Status(); {
+	case status < http.StatusMultipleChoices && s.isMedia:
+		if key.cacheControl, key.hasEntityTag = mediaLifetime, true; s.hasValidator {
+			key.status = http.StatusNotModified
+			return s.shard.useSharedHead(key).NewResponse()
+		}
+	case status == http.StatusOK:
+		if s.isReusable && !s.hasReport {
+			key.cacheControl = shortLifetime
+		}
+		s.describePathway(&key)
+	case s.hasReport || !s.isMedia && !s.isReusable:
+	case status == http.StatusNotFound || status == http.StatusGone:
+		key.cacheControl = shortLifetime
+	case status == http.StatusServiceUnavailable:
+		// Varnish and Fastly share no 503, and so send every waiting viewer to the edge whenever a part is late.
+		if key.cacheControl = shortLifetime; s.hasAttempt && isWaitingForSource(response) {
+			key.status = http.StatusNotFound
+		}
+	}
+	return response.WithHead(s.shard.useSharedHead(key))
+}
+
+// isWaitingForSource reports a 503 that other edges probably give too, so that a CDN gains nothing by trying them.
+func isWaitingForSource(response *httpserver.Response) bool {
+	return response == notReadyResponse || response == unconfirmedResponse || response == suspendedResponse
+}
+
+// describePathway sets what a playlist tells all viewers of the CDN.
+func (s *sharedStream) describePathway(key *sharedHeadKey) {
+	edge := s.shard.edge
+	if s.channel == nil {
+		return
+	}
+	viewerCount, _ := s.channel.cdnAudience.Summarize(time.Since(s.channel.createdAt))
+	isClosed := edge.channels.config.CDN.IsClosed
+	key.isMediaPlaylist, key.reportInterval = true, cdn.SelectReportInterval(viewerCount)
+	key.isClosed = isClosed != nil && s.cdnName != "" && isClosed(s.cdnName)
+	if ceiling := edge.admission.Status().CacheCeiling; !math.IsInf(ceiling, 1) {
+		key.ceilingKbps = int(ceiling / 1000)
+	}
+}
+
+// maxSharedHeadCount bounds a shard's cache, which the heads of per-request errors would fill.
+const maxSharedHeadCount = 4096
+
+func (s *shard) useSharedHead(key sharedHeadKey) *httpserver.Head {
+	head := s.sharedHeads[key]
+	if head == nil {
+		if s.sharedHeads == nil || len(s.sharedHeads) == maxSharedHeadCount {
+			s.sharedHeads = map[sharedHeadKey]*httpserver.Head{}
+		}
+		head = key.buildHead(s.edge.channels.config.Name)
+		s.sharedHeads[key] = head
+	}
+	return head
+}
+
+func (k sharedHeadKey) buildHead(edgeName string) *httpserver.Head {
+	fields := slices.DeleteFunc(slices.Clone(k.head.Fields()), func(field httpserver.Field) bool {
+		return field.Name == "Cache-Control" || field.Name == "CMSD-Dynamic" // That is the ceiling of one direct viewer.
+	})
+	addField := func(name, value string) { fields = append(fields, httpserver.Field{Name: name, Value: value}) }
+	addField("Cache-Control", k.cacheControl)
+	if k.hasEntityTag {
+		addField("ETag", mediaEntityTag)
+	}
+	if k.isMediaPlaylist {
+		timing := fmt.Sprintf("report;dur=%d", k.reportInterval.Milliseconds())
+		if k.isClosed {
+			timing += fmt.Sprintf(", leave;dur=%d", leaveDuration.Milliseconds())
+		}
+		addField("Server-Timing", timing)
+		addField("Access-Control-Expose-Headers", "Age")
+	}
+	if k.ceilingKbps > 0 {
+		addField("CMSD-Dynamic", fmt.Sprintf("%q;mb=%d", edgeName, k.ceilingKbps))
+	}
+	return httpserver.NewHead(k.status, fields)
+}

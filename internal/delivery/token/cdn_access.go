@@ -1,0 +1,33 @@
+package token
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// accessKeySize is the number of bytes of the HMAC that a URL carries.
+const accessKeySize = 16
+
+// DeriveCDNAccessKey returns the key with which one CDN, which verifies its viewers itself, fetches one private channel.
+func (k *Keys) DeriveCDNAccessKey(cdnName, channel string, channelID uint64) string {
+	return deriveAccessKey(k.set.Keys[0], cdnName, channel, channelID)
+}
+
+// VerifyCDNAccessKey reports whether DeriveCDNAccessKey returns accessKey with any of the keys.
+func (k *Keys) VerifyCDNAccessKey(accessKey, cdnName, channel string, channelID uint64) bool {
+	return slices.ContainsFunc(k.set.Keys, func(key jwt.VerificationKey) bool {
+		return hmac.Equal([]byte(accessKey), []byte(deriveAccessKey(key, cdnName, channel, channelID)))
+	})
+}
+
+func deriveAccessKey(key jwt.VerificationKey, cdnName, channel string, channelID uint64) string {
+	hash := hmac.New(sha256.New, key.([]byte))
+	// The signed text of a token has no space, so neither is valid as the other.
+	fmt.Fprintf(hash, "cdn-access %s %d %s", cdnName, channelID, channel)
+	return hex.EncodeToString(hash.Sum(nil)[:accessKeySize])
+}
