@@ -69,11 +69,27 @@ The package did not shrink much: 5,666 lines against 5,671. The old mechanism's 
   A fixed delay in the drain was rejected, because it slows every stop and proves nothing.
 - etcd does not update its applied index when it installs a snapshot. A position that is behind the commit index is therefore refused, not confirmed.
 
+## Writes that wait for no witness
+
+The first design left a takeover unprotected for 0.2 s, and for as long as two witnesses were down. Two restored members could then start without it, and a second takeover
+could open the same generation again. But nobody acts on a write before some origin has seen it, so every origin now reports the highest revision in any answer of etcd, from memory
+and, 0.2 s later, from its file. A member whose data cannot reach that revision waits. With a silent member it first gives origins 1 s to report.
+
+| Option | Why it lost |
+|---|---|
+| Takeovers wait for the witnesses | As above |
+| Members add their Raft position to each answer | Watch events have no room for it, and stores learn a generation from those |
+| Compare revisions after the start | The restored members have then elected a leader with a later term, and the third loses its data |
+| Random generation IDs, so that stores notice a lost takeover | It leaves lost sequence limits and events |
+
+A stopped member's revision is that of its database plus one for each write in its log that the database lacks. That is an upper bound, so it never blocks current data. It is too high by
+the transactions among those entries whose comparison fails, which are those of the last 100 ms before the snapshot. `TestSnapshotsWaitForAWriteThatNoWitnessHas` fails without the comparison.
+
 ## What remains
 
 - **No rule can detect** a restore of all disks that have the change, or of enough that the others may be silent. The answering disks are then those of a cluster in which the change never
   happened. This is an [assumption](../docs/promises.md#assumptions).
-- A write that no witness has yet can be lost to a restore: a takeover's for 0.2 s, and anything while two witnesses are down. If a member that has applied such a write is paused during that
+- A write that no witness has yet can be lost to a restore if every origin that has seen it is silent, or has lost it in a crash. If a member that has applied such a write is paused during that
   restore, it returns with committed entries that the others lack. By reading, it then stops applying, or its leader panics and restarts; its own restart repairs it. This was not tested.
 - Three regions need a witness in each. The set is spread by zone only.
 - A restart copies the whole database when the log alone would do. At 100 MiB that costs 1.4 s.

@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/e2e/harness"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/witness"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/node/launcher"
@@ -195,6 +197,46 @@ func TestQuorumOfSnapshotsContinuesFromTheThirdMember(t *testing.T) {
 				startNodes(t, current)
 			}
 			requireChannelAt(t, cluster, "confirmed-19", controls...)
+		})
+	}
+}
+
+// A takeover's write waits for no witness, so an origin that has seen it can be the only evidence against the snapshots.
+func TestSnapshotsWaitForAWriteThatNoWitnessHas(t *testing.T) {
+	t.Parallel()
+	for name, isRestarted := range map[string]bool{"running origin": false, "restarted origin": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, controls, origins := startWithWitnesses(t, 4, nil)
+			names := waitForWitnesses(t, cluster, func(names []string) bool { return len(names) == 3 })
+			other := origins[slices.IndexFunc(origins, func(node *launcher.Node) bool { return !slices.Contains(names, node.Name) })]
+			// The witnesses get these files back, as if the later write had not reached them.
+			witnesses := slices.DeleteFunc(slices.Clone(origins), func(node *launcher.Node) bool { return node == other })
+			witnessFiles := map[*launcher.Node]string{}
+			for _, node := range witnesses {
+				witnessFiles[node] = harness.ReadTextFile(t, metadata.GetWitnessPath(node.DataDirectory))
+			}
+			takeSnapshots(t, controls[:2]...)
+			createChannel(t, cluster, "later")
+			entry, err := metadata.NewCatalog(harness.NewEtcdClient(t, cluster, harness.LoadRoleCertificate(t, cluster, topology.RoleControl))).Get(t.Context(), "later")
+			require.NoError(t, err)
+			harness.WaitUntil(t, other.Name+" has stored the revision", func() bool {
+				var file struct{ Seen witness.Revision }
+				return metadata.ReadChecksummedFile(metadata.GetWitnessPath(other.DataDirectory), &file) == nil && file.Seen.Number >= entry.Revision
+			})
+			killNodes(slices.Concat(controls, witnesses)...)
+			swapSnapshots(t, controls[:2]...)
+			for node, content := range witnessFiles {
+				require.NoError(t, os.WriteFile(metadata.GetWitnessPath(node.DataDirectory), []byte(content), 0o600))
+			}
+			if isRestarted {
+				other.Kill()
+				startNodes(t, other)
+			}
+			startNodes(t, slices.Concat(controls[:2], witnesses)...)
+			requireWaiting(t, cluster, other.Name+" has seen the revision", controls[:2]...)
+			startNodes(t, controls[2])
+			requireChannelAt(t, cluster, "later", controls...)
 		})
 	}
 }

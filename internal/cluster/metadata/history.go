@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"vaselka/internal/cluster/metadata/witness"
 )
 
 // A history is the sequence of revisions of one etcd cluster. A recovery starts another at the same addresses, and a client
@@ -86,7 +88,9 @@ type historyTracker struct {
 	newest observation
 	// refusal is nil unless the newest answer to a probe was refused.
 	refusal error
-	// changed is signaled with each new history ID and when that is populated, and replaced when a probe has reached a second etcd.
+	// seen is the highest revision in any answer of the cluster that the client follows.
+	seen witness.Revision
+	// changed is signaled with each new history ID, when that is populated and when seen rises, and replaced when a probe has reached a second etcd.
 	// Both have a capacity of one.
 	changed, replaced chan struct{}
 	hasProbed         bool
@@ -96,6 +100,33 @@ func (t *historyTracker) getNewest() observation {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.newest
+}
+
+func (t *historyTracker) getSeen() witness.Revision {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.seen
+}
+
+// acceptHeader records the revision of a response, unless the client refuses etcd.
+func (t *historyTracker) acceptHeader(header *etcdserverpb.ResponseHeader) error {
+	if err := t.checkRefusal(); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if header.GetClusterId() == t.newest.clusterID {
+		t.raiseSeen(header.GetRevision())
+	}
+	return nil
+}
+
+// raiseSeen takes a revision of the cluster of t.newest. The caller holds t.mutex.
+func (t *historyTracker) raiseSeen(revision int64) {
+	if t.seen.ClusterID != t.newest.clusterID || t.seen.Number < revision {
+		t.seen = witness.Revision{ClusterID: t.newest.clusterID, Number: revision}
+		signal(t.changed)
+	}
 }
 
 // recordAnswer takes an answer that previous has accepted. It is false if another probe has since changed what is acceptable.
@@ -115,6 +146,7 @@ func (t *historyTracker) recordAnswer(previous, answer observation) bool {
 		signal(t.changed)
 	}
 	t.newest, t.refusal, t.hasProbed = answer, nil, t.hasProbed || answer.HistoryID != ""
+	t.raiseSeen(answer.Revision)
 	return true
 }
 
@@ -145,10 +177,13 @@ func (c *Client) checkResponse(ctx context.Context, header *etcdserverpb.Respons
 		return (seen.clusterID == 0 || seen.clusterID == header.GetClusterId()) && (seen.HistoryID != previous.HistoryID || header.GetRevision() >= previous.Revision)
 	}
 	if isConsistentWith(c.history.getNewest()) {
-		return c.history.checkRefusal()
+		return c.history.acceptHeader(header)
 	}
-	if _, err := c.sendProbe(ctx); err != nil || isConsistentWith(c.history.getNewest()) {
+	if _, err := c.sendProbe(ctx); err != nil {
 		return err
+	}
+	if isConsistentWith(c.history.getNewest()) {
+		return c.history.acceptHeader(header)
 	}
 	return fmt.Errorf("%w: a member answered for the cluster %x at revision %d, expected the cluster %x and at least revision %d",
 		ErrUnavailable, header.GetClusterId(), header.GetRevision(), c.history.getNewest().clusterID, previous.Revision)

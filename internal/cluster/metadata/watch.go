@@ -180,7 +180,7 @@ func (w *watcher) applyResponse(stream *watchStream, response *etcdserverpb.Watc
 		return fmt.Errorf("%w: compacted at revision %d", errHistoryLost, response.CompactRevision)
 	}
 	stream.respondedAt, w.revision = time.Now(), max(w.revision, response.Header.Revision)
-	if err := w.client.history.checkRefusal(); err != nil {
+	if err := w.client.history.acceptHeader(response.Header); err != nil {
 		return err
 	}
 	return w.target.applyResponse(response)

@@ -39,8 +39,9 @@ type Witness struct {
 type witnessFile struct {
 	observation
 	// Addresses are those of etcd's members in the client that made the observation, separated by spaces.
-	Addresses string         `json:"addresses,omitempty"`
-	Record    witness.Record `json:"record,omitzero"`
+	Addresses string           `json:"addresses,omitempty"`
+	Record    witness.Record   `json:"record,omitzero"`
+	Seen      witness.Revision `json:"seen,omitzero"`
 }
 
 // GetWitnessPath returns the file of an origin's Witness.
@@ -57,7 +58,7 @@ func NewWitness(client *Client, self topology.Node, dataDirectory string) *Witne
 		client.logger.Warn("ignoring the record of etcd's newest state", "path", w.path, "error", err)
 	}
 	addresses := strings.Fields(w.stored.Addresses)
-	client.history.newest = w.stored.observation
+	client.history.newest, client.history.seen = w.stored.observation, w.stored.Seen
 	client.history.newest.isMoved = len(addresses) > 0 && !slices.ContainsFunc(client.members, func(member *member) bool { return slices.Contains(addresses, member.address) })
 	return w
 }
@@ -81,6 +82,7 @@ func (w *Witness) Run(ctx context.Context) {
 			if err := w.storeRecord(witness.Record{}); err != nil {
 				w.client.logger.Warn("etcd's history was not recorded", "error", err)
 			}
+			sleepWithJitter(ctx, retryDelay) // A failover writes many revisions.
 		case <-ctx.Done():
 			return
 		}
@@ -118,7 +120,9 @@ func sendReport(ctx context.Context, member *member, method string, report witne
 func (w *Witness) exchangeRecords(ctx context.Context, member *member) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	report := witness.Report{Node: w.node, FollowedClusterID: w.client.history.getNewest().clusterID, IsDraining: w.untilDrain.Err() != nil}
+	report := witness.Report{
+		Node: w.node, Seen: w.client.history.getSeen(), FollowedClusterID: w.client.history.getNewest().clusterID, IsDraining: w.untilDrain.Err() != nil,
+	}
 	if !report.IsDraining {
 		defer context.AfterFunc(w.untilDrain, cancel)()
 	}
@@ -142,7 +146,7 @@ func (w *Witness) exchangeRecords(ctx context.Context, member *member) error {
 func (w *Witness) storeRecord(record witness.Record) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	next := witnessFile{observation: w.client.history.getNewest(), Addresses: w.client.addresses}
+	next := witnessFile{observation: w.client.history.getNewest(), Addresses: w.client.addresses, Seen: w.client.history.getSeen()}
 	if next.clusterID == w.stored.Record.ClusterID {
 		next.Record = w.stored.Record
 	}

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -94,6 +95,8 @@ type storedData struct {
 	members map[types.ID]*membership.Member
 	// mayHaveVoted is false for a member that has not completed its join.
 	mayHaveVoted bool
+	// maxRevision is witness.Evidence.MaxRevision.
+	maxRevision int64
 }
 
 func (d dataDirectory) readStoredData() (data storedData, err error) {
@@ -101,6 +104,7 @@ func (d dataDirectory) readStoredData() (data storedData, err error) {
 	if err == nil {
 		data.raftLog, err = d.readLog(snapshot)
 	}
+	revision, appliedIndex := int64(1), uint64(0) // An empty database has these.
 	if path := datadir.ToBackendFileName(string(d)); err == nil && fileutil.Exist(path) {
 		database := backend.NewDefaultBackend(zap.NewNop(), path)
 		store := schema.NewMembershipBackend(zap.NewNop(), database)
@@ -108,9 +112,41 @@ func (d dataDirectory) readStoredData() (data storedData, err error) {
 		members, isRemoved := store.MustReadMembersFromBackend()
 		id := types.ID(data.identity.GetNodeID())
 		data.members, data.mayHaveVoted = members, isRemoved[id] || members[id] != nil && !members[id].IsLearner
+		revision, appliedIndex = readRevision(database)
 		err = database.Close()
 	}
+	data.maxRevision = revision + data.countWritesAfter(appliedIndex)
 	return data, err
+}
+
+// readRevision returns the revision of a database that no server uses, and the index of the last entry that it reflects.
+func readRevision(database backend.Backend) (revision int64, appliedIndex uint64) {
+	transaction := database.BatchTx()
+	transaction.LockOutsideApply()
+	defer transaction.Unlock()
+	transaction.UnsafeCreateBucket(schema.Key)
+	transaction.UnsafeCreateBucket(schema.Meta)
+	revision, _ = mvcc.UnsafeReadScheduledCompact(transaction) // A compaction may have removed the key of the newest revision.
+	_ = transaction.UnsafeForEach(schema.Key, func(key, _ []byte) error {
+		revision = max(revision, mvcc.BytesToRev(key).Main)
+		return nil
+	})
+	appliedIndex, _ = schema.UnsafeReadConsistentIndex(transaction)
+	return max(revision, 1), appliedIndex
+}
+
+// countWritesAfter counts the entries after index that can raise the revision, which each does by at most 1. Entries that the log's
+// snapshot has replaced count too.
+func (l raftLog) countWritesAfter(index uint64) int64 {
+	count := int64(max(l.snapshot.GetIndex(), index) - index)
+	for _, entry := range l.entries {
+		var request etcdserverpb.InternalRaftRequest
+		if entry.GetIndex() > index && entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.GetData(), &request) == nil &&
+			(request.Put != nil || request.DeleteRange != nil || request.Txn != nil || request.LeaseRevoke != nil) {
+			count++
+		}
+	}
+	return count
 }
 
 // appendState changes the term and commit index of a stopped member.

@@ -53,7 +53,9 @@ func (m *Member) verifyData(ctx context.Context) error {
 
 // tryVerification returns the reason to wait, or whether the member may start. Otherwise it has replaced its data and record.
 func (m *Member) tryVerification(ctx context.Context, data storedData, hasAwaitedReports bool) (isVerified bool, _ error) {
-	evidence := witness.Evidence{Self: m.stoppedStatus.Load().MemberState, HasAwaitedReports: hasAwaitedReports, Waived: m.config.UnverifiedNodes}
+	evidence := witness.Evidence{
+		Self: m.stoppedStatus.Load().MemberState, MaxRevision: data.maxRevision, HasAwaitedReports: hasAwaitedReports, Waived: m.config.UnverifiedNodes,
+	}
 	addresses := map[string]string{}
 	for _, member := range data.members {
 		if !member.IsLearner {

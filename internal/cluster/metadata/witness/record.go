@@ -33,6 +33,12 @@ func (r Record) Includes(other Record) bool {
 	return r.ClusterID == other.ClusterID && !r.Position.IsBefore(other.Position)
 }
 
+// Revision is a revision of the keys of one etcd cluster. Unlike a Position, it is in every answer of etcd.
+type Revision struct {
+	ClusterID uint64 `json:"cluster_id,string"`
+	Number    int64  `json:"number"`
+}
+
 // Node is an origin and its failure domains.
 type Node struct {
 	Name    string `json:"name"`
@@ -45,6 +51,8 @@ type Report struct {
 	Node
 	// Record is on the origin's disk.
 	Record Record `json:"record"`
+	// Seen is the newest revision on which the origin may have acted. It covers the writes that wait for no witness, such as a takeover's.
+	Seen Revision `json:"seen"`
 	// FollowedClusterID is that of the etcd which this process uses, or 0. It accepts records of no other cluster.
 	FollowedClusterID uint64 `json:"followed_cluster_id,string"`
 	IsDraining        bool   `json:"draining,omitempty"`

@@ -27,6 +27,8 @@ type MemberState struct {
 // Evidence is all that a starting member has learned since its process started.
 type Evidence struct {
 	Self MemberState
+	// MaxRevision is not below the revision that Self has once its whole log is applied.
+	MaxRevision int64
 	// Voters names the voting members in the data of Self.
 	Voters []string
 	// Peers has the other control nodes that answer.
@@ -80,6 +82,15 @@ func (e Evidence) DecideStart() (Decision, error) {
 	}
 	if len(record.Set.Current) == 0 && !e.HasAwaitedReports {
 		return Decision{}, errors.New("the data names no witnesses, and origins may have become ones since")
+	}
+	if len(silentVoters) > 0 && !e.HasAwaitedReports {
+		return Decision{}, fmt.Errorf("origins may have seen changes that only %s has", strings.Join(silentVoters, ", "))
+	}
+	for _, report := range e.Reports {
+		if report.Seen.ClusterID == e.Self.ClusterID && report.Seen.Number > e.MaxRevision {
+			return Decision{}, fmt.Errorf("%s has seen the revision %d, and the newest data of the control nodes that answer ends by revision %d",
+				report.Name, report.Seen.Number, e.MaxRevision)
+		}
 	}
 	unverified := e.listUnverified(record.Set.Current, silentVoters)
 	if slices.ContainsFunc(unverified, func(name string) bool { return !slices.Contains(e.Waived, name) }) {

@@ -49,20 +49,26 @@ func TestStartWithoutAZoneNeedsAnAnswerThatNoSnapshotOfAMemberIncludes(t *testin
 		change  func(*Evidence)
 		missing string
 	}{
-		"shared machines":           {func(*Evidence) {}, "=c,c1"},
-		"partial override":          {func(e *Evidence) { e.Waived = []string{"c"} }, "=c,c1"},
-		"override":                  {func(e *Evidence) { e.Waived = []string{"c", "c1"} }, ""},
-		"separate machine":          {func(e *Evidence) { e.Self.Machine = "a2" }, ""},
-		"origin has kept running":   {func(e *Evidence) { e.Reports[1].FollowedClusterID = 1 }, ""},
-		"member has kept running":   {func(e *Evidence) { e.Peers[0].HasHadQuorum = true }, ""},
-		"witness has an empty disk": {func(e *Evidence) { e.Peers[0].HasHadQuorum, e.Reports[0].Record = true, Record{} }, "=c,c1"},
+		"shared machines":               {func(*Evidence) {}, "=c,c1"},
+		"partial override":              {func(e *Evidence) { e.Waived = []string{"c"} }, "=c,c1"},
+		"override":                      {func(e *Evidence) { e.Waived = []string{"c", "c1"} }, ""},
+		"separate machine":              {func(e *Evidence) { e.Self.Machine = "a2" }, ""},
+		"origin has kept running":       {func(e *Evidence) { e.Reports[1].FollowedClusterID = 1 }, ""},
+		"member has kept running":       {func(e *Evidence) { e.Peers[0].HasHadQuorum = true }, ""},
+		"witness has an empty disk":     {func(e *Evidence) { e.Peers[0].HasHadQuorum, e.Reports[0].Record = true, Record{} }, "=c,c1"},
+		"origins may not have reported": {func(e *Evidence) { e.Self.Machine, e.HasAwaitedReports = "a2", false }, "changes that only c has"},
+		"origin has seen a later revision": {func(e *Evidence) {
+			e.Self.Machine, e.Reports = "a2", append(e.Reports, Report{Node: Node{Name: "a3"}, Seen: Revision{1, 4}})
+		}, "a3 has seen the revision 4"},
+		"origin has seen the last revision": {func(e *Evidence) { e.Self.Machine, e.Reports[0].Seen = "a2", Revision{1, 3} }, ""},
+		"origin has seen another cluster":   {func(e *Evidence) { e.Self.Machine, e.Reports[0].Seen = "a2", Revision{2, 4} }, ""},
 		"override of a known loss": {func(e *Evidence) {
 			e.Waived, e.Reports[0].Record.Position.Index = []string{"c", "c1", "a1"}, 6
 		}, "a1 has seen the Raft index 6"},
 	} {
 		evidence := Evidence{
-			Self:    MemberState{Name: "a", Machine: "a1", ClusterID: 1, LogEnd: record.Position, Record: record},
-			Voters:  []string{"a", "b", "c"},
+			Self:   MemberState{Name: "a", Machine: "a1", ClusterID: 1, LogEnd: record.Position, Record: record},
+			Voters: []string{"a", "b", "c"}, MaxRevision: 3, HasAwaitedReports: true,
 			Peers:   []MemberState{{Name: "b", Machine: "b1", ClusterID: 1, LogEnd: record.Position}},
 			Reports: []Report{{Node: record.Set.Current[0], Record: record}, {Node: record.Set.Current[1], Record: record}},
 		}
