@@ -13,6 +13,7 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/etcdserver"
+	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control"
 	"vaselka/internal/node/config"
@@ -74,7 +75,8 @@ func (r *controlRole) setUp(node *Node) error {
 	usedCueIDs, etcdSpace := origin.NewUsedCueIDs(node.etcd), &metadata.SpaceMonitor{Client: node.etcd}
 	node.addCache(usedCueIDs)
 	node.addTask(etcdSpace.Run)
-	reports := node.addCollector(node.listAllNodes)
+	reports := status.NewCollector(node.listAllNodes, node.peerDialer)
+	node.addTask(reports.Run)
 	reports.FullRateNodeCount = 300
 	api := control.NewAPI(control.Config{
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,

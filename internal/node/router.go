@@ -35,9 +35,10 @@ func (r *routerRole) setUp(node *Node) error {
 	}
 	broadcasts := replication.NewBroadcasts(node.etcd)
 	node.addCache(broadcasts)
-	reports := node.addCollector(func() []topology.Node {
+	loads := status.NewLoadCollector(func() []topology.Node {
 		return router.SelectMonitoredEdges(node.self.Location, node.directory.ListNodes(topology.RoleEdge))
-	})
+	}, node.peerDialer)
+	node.addTask(loads.Run)
 	catalog := node.addCatalog(tokenKeys)
 	enlargeHeapGoal(32 << 20)
 	addWatchPage(node.endpoints)
@@ -45,12 +46,12 @@ func (r *routerRole) setUp(node *Node) error {
 		Endpoints: node.endpoints, WatchPathPrefix: web.WatchPathPrefix, WorkerCount: int(r.workerCount), Logger: node.logger,
 		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
 		IsBehindTLSProxy: node.config.isBehindTLSProxy(),
-		FindReport: func(nodeName string) (status.Report, bool) {
+		FindLoad: func(nodeName string) *status.Load {
 			// An edge without playback keys refuses private channels, so it ranks as one that has stopped reporting.
-			if report := reports.Report(nodeName); report != nil && (tokenKeys == nil || !report.LacksPlaybackKeys) {
-				return *report, true
+			if load := loads.FindLoad(nodeName); load != nil && (tokenKeys == nil || !load.LacksPlaybackKeys) {
+				return load
 			}
-			return status.Report{}, false
+			return nil
 		},
 		HasChannel: catalog.HasChannel, GetEndTime: watchEndTimes(broadcasts, catalog).getEndTime, SteeringTTL: r.steeringTTL,
 		RequiresToken: func(channel string) bool { return catalog.Cached(channel).Value.RequiresToken }, GetCatalogConfirmationTime: catalog.ConfirmationTime,
@@ -68,12 +69,17 @@ func (r *routerRole) setUp(node *Node) error {
 		return err
 	}
 	node.httpServer = server
+	node.addTask(server.FollowEdges)
+	node.loadSteps = append(node.loadSteps, loads.WaitUntilLoaded, func(context.Context) error {
+		server.RefreshEdges()
+		return nil
+	})
 	node.statusSources = append(node.statusSources, server)
 	listIngestNodes := func() []topology.Node { return node.directory.ListNodes(topology.RoleIngest) }
 	ingestReports := status.NewThumbnailCollector(listIngestNodes, node.peerDialer, server.SetThumbnail)
 	node.addTask(ingestReports.Run)
 	hosts := router.HostDirectory{
-		Directory: node.directory, FindIngestReport: ingestReports.Report, FindEdgeReport: reports.Report, IsBehindTLSProxy: node.config.isBehindTLSProxy(),
+		Directory: node.directory, FindIngestReport: ingestReports.Report, FindEdgeLoad: loads.FindLoad, IsBehindTLSProxy: node.config.isBehindTLSProxy(),
 	}
 	node.endpoints[router.HostPathPrefix] = hosts.WrapPage(node.endpoints[router.HostPathPrefix])
 	return nil
@@ -87,11 +93,4 @@ func (n *Node) addCatalog(tokenKeys *token.Keys) metadata.Catalog {
 		tokenKeys.IsPublic, tokenKeys.FindChannelID = catalog.IsPublic, catalog.FindID
 	}
 	return catalog
-}
-
-// addCollector subscribes to the status reports of the nodes that listNodes returns.
-func (n *Node) addCollector(listNodes func() []topology.Node) *status.Collector {
-	collector := status.NewCollector(listNodes, n.peerDialer)
-	n.addTask(collector.Run)
-	return collector
 }

@@ -23,9 +23,10 @@ type Collector struct {
 	// receives every second, third or fourth. It must be set before any use.
 	FullRateNodeCount int
 
-	listNodes   func() []topology.Node
-	dialer      wire.Dialer
-	serviceName string
+	listNodes     func() []topology.Node
+	dialer        wire.Dialer
+	serviceName   string
+	receivesLoads bool
 	// onReport, if it is set, is called with every report.
 	onReport func(*Report)
 
@@ -40,7 +41,9 @@ type subscription struct {
 	// decided is closed after the first report, or when the connection fails.
 	decided chan struct{}
 	// getReport decodes the newest report on its first call. Most reports that reach a control node are never read.
-	getReport  func() *Report
+	getReport func() *Report
+	// load replaces getReport in a collector of loads.
+	load       *Load
 	receivedAt time.Time
 	// divisor is the highest that has been requested.
 	divisor int
@@ -51,19 +54,36 @@ func NewCollector(listNodes func() []topology.Node, dialer wire.Dialer) *Collect
 	return &Collector{listNodes: listNodes, dialer: dialer, serviceName: serviceName, subscriptions: make(map[string]*subscription)}
 }
 
+// NewLoadCollector returns a collector that has FindLoad in place of Report.
+func NewLoadCollector(listNodes func() []topology.Node, dialer wire.Dialer) *Collector {
+	collector := NewCollector(listNodes, dialer)
+	collector.receivesLoads = true
+	return collector
+}
+
 // Report returns the named node's newest report, which the caller must not modify. It returns nil if the
 // connection to the node has failed, or if it has been silent for over a second.
 func (c *Collector) Report(nodeName string) *Report {
+	if current := c.findCurrent(nodeName); current.getReport != nil {
+		return current.getReport()
+	}
+	return nil
+}
+
+// FindLoad is Report for a collector of loads. It returns the same pointer until the node reports again.
+func (c *Collector) FindLoad(nodeName string) *Load { return c.findCurrent(nodeName).load }
+
+// findCurrent returns the zero value unless the named node is reporting.
+func (c *Collector) findCurrent(nodeName string) (current subscription) {
 	c.mutex.RLock()
-	var current subscription
 	if found := c.subscriptions[nodeName]; found != nil {
 		current = *found
 	}
 	c.mutex.RUnlock()
 	if time.Since(current.receivedAt) > maxReportAge*time.Duration(current.divisor) || current.conn.Err() != nil {
-		return nil
+		return subscription{}
 	}
-	return current.getReport()
+	return current
 }
 
 // WaitUntilLoaded returns once each node has reported, or counts as unreachable.
@@ -133,24 +153,39 @@ func (c *Collector) subscribe(node topology.Node) *subscription {
 	conn := c.dialer.Connect(node.PeerAddress, c.serviceName, wire.Options{SilenceTimeout: maxDivisor * maxReportAge})
 	result := &subscription{bootID: node.BootID, conn: conn, divisor: 1, startedAt: time.Now(), decided: make(chan struct{})}
 	markDecided := sync.OnceFunc(func() { close(result.decided) })
+	if c.receivesLoads {
+		_ = conn.Send(typeLoad, nil) // A failure ends the reception too.
+	}
 	go func() {
 		defer markDecided()
 		_ = conn.ReceiveAll(func(message wire.Message) error { // reconcileSubscriptions replaces a failed connection.
-			getReport := sync.OnceValue(func() (report *Report) {
-				if json.Unmarshal(message.Body, &report) != nil {
-					return nil
-				}
-				return report
-			})
-			if c.onReport != nil && getReport() != nil {
-				c.onReport(getReport())
+			if c.receivesLoads == (message.Type == typeLoad) { // A report can precede the request for loads.
+				c.storeMessage(result, message)
+				markDecided()
 			}
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			result.getReport, result.receivedAt = getReport, time.Now()
-			markDecided()
 			return nil
 		})
 	}()
 	return result
+}
+
+func (c *Collector) storeMessage(target *subscription, message wire.Message) {
+	var load *Load
+	var getReport func() *Report
+	if c.receivesLoads {
+		load = DecodeLoad(message.Body)
+	} else {
+		getReport = sync.OnceValue(func() (report *Report) {
+			if json.Unmarshal(message.Body, &report) != nil {
+				return nil
+			}
+			return report
+		})
+	}
+	if c.onReport != nil && getReport() != nil {
+		c.onReport(getReport())
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	target.load, target.getReport, target.receivedAt = load, getReport, time.Now()
 }

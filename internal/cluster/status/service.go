@@ -16,6 +16,8 @@ const (
 	typeReport  wire.MessageType = 1
 	// typeDivisor asks for only every nth report, where n is its one byte, and those with thumbnails.
 	typeDivisor wire.MessageType = 2
+	// typeLoad has a Load. A subscriber that sends it, without a body, gets those in place of reports, starting with the newest.
+	typeLoad wire.MessageType = 3
 	// ReportInterval separates a node's reports.
 	ReportInterval = 500 * time.Millisecond
 )
@@ -24,9 +26,15 @@ const (
 type Service struct {
 	sources []Source
 
-	mutex sync.Mutex
-	// divisors has each subscriber's divisor.
-	divisors map[*wire.Conn]int
+	mutex       sync.Mutex
+	subscribers map[*wire.Conn]*subscriber
+	// encodeLoad is nil before the first report.
+	encodeLoad func() []byte
+}
+
+type subscriber struct {
+	divisor       int
+	receivesLoads bool
 }
 
 // NewService registers the status service on server.
@@ -35,29 +43,33 @@ func NewService(server *wire.Server, sources ...Source) *Service {
 }
 
 func newNamedService(server *wire.Server, name string, sources ...Source) *Service {
-	service := &Service{sources: sources, divisors: make(map[*wire.Conn]int)}
+	service := &Service{sources: sources, subscribers: make(map[*wire.Conn]*subscriber)}
 	// A subscriber that stops reading is dropped when its queue overflows.
 	server.Handle(name, wire.Options{MaxMessageSize: 1, MaxQueuedBytes: 8 << 20}, service.serveSubscriber)
 	return service
 }
 
 func (s *Service) serveSubscriber(conn *wire.Conn) {
-	s.setDivisor(conn, 1)
+	state := &subscriber{divisor: 1}
+	s.mutex.Lock()
+	s.subscribers[conn] = state
+	s.mutex.Unlock()
 	_ = conn.ReceiveAll(func(message wire.Message) error { // It returns when the connection closes.
-		if message.Type == typeDivisor && len(message.Body) == 1 {
-			s.setDivisor(conn, max(1, int(message.Body[0])))
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		switch {
+		case message.Type == typeDivisor && len(message.Body) == 1:
+			state.divisor = max(1, int(message.Body[0]))
+		case message.Type == typeLoad && !state.receivesLoads:
+			if state.receivesLoads = true; s.encodeLoad != nil {
+				return conn.Send(typeLoad, s.encodeLoad())
+			}
 		}
 		return nil
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.divisors, conn)
-}
-
-func (s *Service) setDivisor(conn *wire.Conn, divisor int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.divisors[conn] = divisor
+	delete(s.subscribers, conn)
 }
 
 // Run publishes reports until ctx ends.
@@ -83,9 +95,12 @@ func (s *Service) Run(ctx context.Context) error {
 			return err
 		}
 		s.mutex.Lock()
-		for conn, divisor := range s.divisors {
-			if reportNumber%divisor == 0 || len(report.Thumbnails) > 0 {
-				_ = conn.Send(typeReport, data) // A failure ends serveSubscriber.
+		s.encodeLoad = sync.OnceValue(func() []byte { return report.ExtractLoad().Encode() })
+		for conn, state := range s.subscribers { // A failure to send ends serveSubscriber.
+			if state.receivesLoads {
+				_ = conn.Send(typeLoad, s.encodeLoad())
+			} else if reportNumber%state.divisor == 0 || len(report.Thumbnails) > 0 {
+				_ = conn.Send(typeReport, data)
 			}
 		}
 		s.mutex.Unlock()

@@ -47,8 +47,10 @@ func rankItems[T any](key string, items []T, getName func(*T) string) []T {
 }
 
 func computeScore(keyHash uint64, name string) uint64 {
-	return mixBits(keyHash ^ mixBits(hashText(name)))
+	return mixBits(keyHash ^ hashName(name))
 }
+
+func hashName(name string) uint64 { return mixBits(hashText(name)) }
 
 // hashText is 64-bit FNV-1a. The hash must be equal in every process, which rules out hash/maphash.
 func hashText(text string) uint64 {

@@ -33,11 +33,7 @@ const (
 // channel's rendezvous order. A small channel is therefore pulled by one edge, and stays there when edges are added.
 type edgeSet struct {
 	channel, location string
-	fleetVersion      int
-	// order is the channel's rendezvous order, with the location's edges first.
-	order []*edgeLoad
-	// isOverflowing reports that the location has no spare capacity, and isConfirmed that some edge confirms the channel.
-	isOverflowing, isConfirmed bool
+	selection
 
 	// recentJoinCount estimates the joins since the last load report. It decays with status.ReportInterval.
 	recentJoinCount float64
@@ -45,12 +41,17 @@ type edgeSet struct {
 	size            int
 	// sizeNeededAt is the last time at which demand required the current size.
 	sizeNeededAt time.Time
+}
 
+// selection is the part of an edgeSet that is computed again from each fleet.
+type selection struct {
+	fleet *fleet
+	// isOverflowing reports that the location has no spare capacity, and isConfirmed that some edge confirms the channel.
+	isOverflowing, isConfirmed bool
 	// candidates is the start of the order, and members its prefix of length size and at most one underloaded edge.
 	candidates, members []*edgeLoad
 	// cumulativeWeights[i] is the sum of the weights of members[:i+1].
 	cumulativeWeights []float64
-	resizedAt         time.Time
 }
 
 func (s *edgeSet) recordJoin(now time.Time) {
@@ -60,11 +61,8 @@ func (s *edgeSet) recordJoin(now time.Time) {
 
 // resize recomputes the members and their weights.
 func (s *edgeSet) resize(now time.Time, edges *fleet) {
-	if s.fleetVersion != edges.version {
-		s.order = edges.rankEdges(s.channel, s.location)
-		s.fleetVersion = edges.version
-	}
-	viewerCount := s.selectCandidates(edges.subscribersByChannel[s.channel])
+	s.fleet = edges
+	viewerCount := s.selectCandidates(edges.listSubscribers(s.channel))
 	if neededSize := s.countNeededEdges(viewerCount, edges.routerCount); neededSize >= s.size || now.Sub(s.sizeNeededAt) > shrinkDelay {
 		s.size, s.sizeNeededAt = neededSize, now
 	}
@@ -80,7 +78,6 @@ func (s *edgeSet) resize(now time.Time, edges *fleet) {
 		total += float64(edge.spareCapacity())*edge.spareShare()*edge.spareShare() + 1e-3
 		s.cumulativeWeights = append(s.cumulativeWeights, total)
 	}
-	s.resizedAt = now
 }
 
 // countNeededEdges returns the length of the shortest prefix of candidates that has spare capacity for the expected
@@ -92,7 +89,7 @@ func (s *edgeSet) countNeededEdges(viewerCount, routerCount int) int {
 	for index, edge := range s.candidates {
 		size := index + 1
 		spareCapacity += edge.findSpareCapacityFor(s.channel)
-		memberViewerCount += edge.report.Channels[s.channel].ViewerCount
+		memberViewerCount += edge.countViewers(s.channel)
 		hasHeadroom := size >= balancingSetSize && float64(spareCapacity+memberViewerCount) >= headroomFactor*demand
 		isGrowthJustified := demand >= float64((size+1)*minViewersPerEdge)
 		if float64(spareCapacity) >= headroomFactor*joinCount && (hasHeadroom || !isGrowthJustified) {
@@ -113,7 +110,7 @@ func (s *edgeSet) selectUnderloadedEdge(viewerCount int) *edgeLoad {
 	underloaded := slices.MaxFunc(others[:min(len(others), balancingSetSize-1)], compareSpareShares)
 	member := slices.MaxFunc(s.members, compareSpareShares)
 	difference := underloaded.spareShare() - member.spareShare()
-	excessViewerCount := difference * float64(member.report.ViewerCapacity) / balancingSetSize
+	excessViewerCount := difference * float64(member.viewerCapacity) / balancingSetSize
 	if difference*float64(viewerCount) < minRebalancingGain || float64(member.countViewersOfLargerChannels(s.channel)) >= excessViewerCount {
 		return nil
 	}

@@ -1,7 +1,10 @@
 package router
 
 import (
+	"cmp"
+	"iter"
 	"slices"
+	"sync"
 
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
@@ -9,9 +12,6 @@ import (
 
 // minOverflowEdgeCount is the least number of edges in other locations that a router with a location monitors.
 const minOverflowEdgeCount = 3
-
-// overloadShare is a load above an edge's capacity that costs some bitrate, and causes no refusal.
-const overloadShare = 0.1
 
 // SelectMonitoredEdges returns the edges whose reports a router needs. A router with a location needs that location's
 // edges, and as many others to take their overflow. Reports then grow with the number of edges, and not with the
@@ -32,155 +32,124 @@ func SelectMonitoredEdges(location string, edges []topology.Node) []topology.Nod
 	return append(local, topology.RankNodes(location, remote)[:overflowCount]...)
 }
 
-// edgeLoad is one edge with its newest report.
-type edgeLoad struct {
-	node   topology.Node
-	report status.Report
-	// isReporting is false for an edge that is dead, paused or cut off from this router.
-	isReporting bool
-	// hasCurrentChannel reports that the edge confirms some channel, and so is not cut off from the cluster.
-	hasCurrentChannel bool
-}
-
-func (e *edgeLoad) isUsable() bool { return e.isReporting && !e.node.IsDraining }
-
-// isInLocation treats an empty location as one that contains every edge.
-func (e *edgeLoad) isInLocation(location string) bool {
-	return location == "" || e.node.Location == location
-}
-
-func (e *edgeLoad) hasSpareCapacity() bool { return e.isUsable() && e.spareCapacity() > 0 }
-
-func (e *edgeLoad) spareCapacity() int {
-	return max(0, e.report.ViewerCapacity-e.report.ViewerCount)
-}
-
-// spareShare returns the unused fraction of the edge's capacity.
-func (e *edgeLoad) spareShare() float64 {
-	return float64(e.spareCapacity()) / float64(max(e.report.ViewerCapacity, 1))
-}
-
-// findSpareCapacityFor lets an edge's small channels exceed its capacity by overloadShare. The larger ones, which have
-// over half of its viewers, relieve it first, with fewer new subscriptions.
-func (e *edgeLoad) findSpareCapacityFor(channel string) int {
-	if _, isSubscribed := e.report.Channels[channel]; !isSubscribed || 2*e.countViewersOfLargerChannels(channel) <= e.report.ViewerCount {
-		return e.spareCapacity()
-	}
-	return max(0, int((1+overloadShare)*float64(e.report.ViewerCapacity))-e.report.ViewerCount)
-}
-
-func (e *edgeLoad) countViewersOfLargerChannels(channel string) (viewerCount int) {
-	ownCount := e.report.Channels[channel].ViewerCount
-	for _, entry := range e.report.Channels {
-		if entry.ViewerCount > ownCount {
-			viewerCount += entry.ViewerCount
-		}
-	}
-	return viewerCount
-}
-
-// subscriber is an edge that reports a channel, with its entry for that channel.
-type subscriber struct {
-	edge        *edgeLoad
-	viewerCount int
-	isStale     bool
-}
-
-// fleet is the router's view of the edges. Its slices are replaced when the membership changes, and the loads in
-// them are updated in place.
+// fleet is the router's view of the edges at one time. It is immutable, and shares what has not changed with its predecessor.
 type fleet struct {
-	// registered is the directory's list of edges, and nodes the monitored ones among them.
-	registered, nodes []topology.Node
-	byName            map[string]*edgeLoad
-	locations         map[string]bool
-	// subscribersByChannel lists the usable edges that report each channel.
-	subscribersByChannel map[string][]subscriber
-	routerCount          int
-	// version counts membership changes, which invalidate each channel's order of edges.
+	*membership
+	// edges has the order of membership.nodes.
+	edges       []edgeLoad
+	subscribers subscriberIndex
+	// hasSpareCapacity has the locations in which an edge has any, and "" if there is one.
+	hasSpareCapacity map[string]bool
+	routerCount      int
+	// version counts the fleets of a router.
 	version int
 }
 
-// update reads the membership and each edge's report.
-func (f *fleet) update(config *Config) {
-	if registered := config.Directory.ListNodes(topology.RoleEdge); !slices.Equal(registered, f.registered) {
-		f.registered, f.nodes = registered, SelectMonitoredEdges(config.Location, registered)
-		f.byName, f.locations = make(map[string]*edgeLoad, len(f.nodes)), map[string]bool{}
-		for _, node := range f.nodes {
-			f.byName[node.Name] = &edgeLoad{node: node}
-			f.locations[node.Location] = true
-		}
-		f.version++
+// membership has what changes only when an edge registers, drains or expires.
+type membership struct {
+	// registered is the directory's list of edges, and nodes the monitored ones among them.
+	registered, nodes []topology.Node
+	indexByName       map[string]int
+	// rankingsByLocation has an entry for "" and for each location with an edge. It ranks the edges in it, and then the others.
+	rankingsByLocation map[string]func() [2]*topology.Ranking
+	zoneCount          int
+}
+
+func newMembership(routerLocation string, registered []topology.Node) *membership {
+	nodes := SelectMonitoredEdges(routerLocation, registered)
+	m := &membership{registered: registered, nodes: nodes, indexByName: make(map[string]int, len(nodes)), rankingsByLocation: map[string]func() [2]*topology.Ranking{}}
+	addLocation := func(location string) {
+		m.rankingsByLocation[location] = sync.OnceValue(func() [2]*topology.Ranking {
+			return [2]*topology.Ranking{
+				topology.NewRanking(nodes, func(node *topology.Node) bool { return isInLocation(node, location) }),
+				topology.NewRanking(nodes, func(node *topology.Node) bool { return !isInLocation(node, location) }),
+			}
+		})
 	}
-	isAnyReporting := false
-	for name, edge := range f.byName {
-		edge.report, edge.isReporting = config.FindReport(name)
-		isAnyReporting = isAnyReporting || edge.isReporting
+	addLocation("")
+	for index, node := range nodes {
+		if m.indexByName[node.Name] = index; m.rankingsByLocation[node.Location] == nil {
+			addLocation(node.Location)
+		}
+	}
+	m.zoneCount = m.rankingsByLocation[""]()[0].CountZones()
+	return m
+}
+
+// buildSuccessor reads the membership and each edge's load.
+func (f *fleet) buildSuccessor(config *Config) *fleet {
+	next := &fleet{membership: f.membership, subscribers: f.subscribers, hasSpareCapacity: map[string]bool{}, version: f.version + 1}
+	editor := subscriberEditor{index: &next.subscribers}
+	if registered := config.Directory.ListNodes(topology.RoleEdge); !slices.Equal(registered, f.registered) {
+		next.membership = newMembership(config.Location, registered)
+		for _, edge := range f.edges {
+			if _, isMember := next.indexByName[edge.node.Name]; !isMember {
+				editor.applyChanges(edge.node.Name, edge.load.Channels, nil)
+			}
+		}
+	}
+	next.edges = make([]edgeLoad, len(next.nodes))
+	for index := range next.nodes {
+		node := &next.nodes[index]
+		previous, load := cmp.Or(f.findEdge(node.Name), &edgeLoad{load: emptyLoad}), cmp.Or(config.FindLoad(node.Name), emptyLoad)
+		edge := edgeLoad{node: node, load: load, viewerCapacity: load.ViewerCapacity, isReporting: load != emptyLoad, hasCurrentChannel: previous.hasCurrentChannel}
+		if load != previous.load {
+			editor.applyChanges(node.Name, previous.load.Channels, load.Channels)
+			edge.hasCurrentChannel = slices.ContainsFunc(load.Channels, func(channel status.ChannelLoad) bool { return !channel.IsStale })
+		}
+		next.edges[index] = edge
 	}
 	// A router that hears no edge is the one at fault, and registered edges are still the best answer.
-	if !isAnyReporting {
-		for _, edge := range f.byName {
-			edge.isReporting = true
+	if !slices.ContainsFunc(next.edges, func(edge edgeLoad) bool { return edge.isReporting }) {
+		for index := range next.edges {
+			next.edges[index].isReporting = true
 		}
 	}
-	f.scaleCapacities()
-	f.indexSubscribers()
+	scaleCapacities(next.edges)
+	for _, edge := range next.edges {
+		if edge.hasSpareCapacity() && !next.hasSpareCapacity[edge.node.Location] {
+			next.hasSpareCapacity[edge.node.Location], next.hasSpareCapacity[""] = true, true
+		}
+	}
 	// Routers of one location are assumed to share its viewers equally.
-	f.routerCount = 0
 	for _, node := range config.Directory.ListNodes(topology.RoleRouter) {
 		if node.Location == config.Location {
-			f.routerCount++
+			next.routerCount++
 		}
 	}
-	f.routerCount = max(f.routerCount, 1)
+	next.routerCount = max(next.routerCount, 1)
+	return next
 }
 
-// scaleCapacities gives a full fleet overloadShare of spare capacity. Edges report what they serve at full bitrate, and take
-// more viewers at a lower one, which should then be equal on all of them.
-func (f *fleet) scaleCapacities() {
-	var viewerCount, capacity int
-	for _, edge := range f.byName {
-		if edge.isUsable() {
-			viewerCount, capacity = viewerCount+edge.report.ViewerCount, capacity+edge.report.ViewerCapacity
-		}
+// findEdge returns nil for an edge that is not monitored.
+func (f *fleet) findEdge(name string) *edgeLoad {
+	if index, isMember := f.indexByName[name]; isMember {
+		return &f.edges[index]
 	}
-	if capacity > 0 && viewerCount >= capacity {
-		for _, edge := range f.byName {
-			edge.report.ViewerCapacity = edge.report.ViewerCapacity * int((1+overloadShare)*float64(viewerCount)) / capacity
-		}
-	}
+	return nil
 }
 
-// indexSubscribers rebuilds subscribersByChannel, so that the cost of resizing a set depends on its size and not on
-// the number of edges.
-func (f *fleet) indexSubscribers() {
-	previous := f.subscribersByChannel
-	f.subscribersByChannel = make(map[string][]subscriber, len(previous))
-	for _, node := range f.nodes {
-		edge := f.byName[node.Name]
-		if !edge.isUsable() {
-			continue
-		}
-		edge.hasCurrentChannel = false
-		for channel, entry := range edge.report.Channels {
-			edge.hasCurrentChannel = edge.hasCurrentChannel || !entry.IsStale
-			f.subscribersByChannel[channel] = append(f.subscribersByChannel[channel], subscriber{edge, entry.ViewerCount, entry.IsStale})
+// listSubscribers returns the usable edges that report channel, by descending viewer count.
+func (f *fleet) listSubscribers(channel string) (subscribers []subscriber) {
+	for _, name := range f.subscribers.listEdgeNames(channel) {
+		if edge := f.findEdge(name); edge.isUsable() {
+			entry, _ := edge.load.FindChannel(channel)
+			subscribers = append(subscribers, subscriber{edge, entry})
 		}
 	}
+	slices.SortStableFunc(subscribers, func(a, b subscriber) int { return cmp.Compare(b.ViewerCount, a.ViewerCount) })
+	return subscribers
 }
 
-// rankEdges returns the channel's order of edges, with those in the location first.
-func (f *fleet) rankEdges(channel, location string) []*edgeLoad {
-	var local, remote []*edgeLoad
-	for _, node := range topology.RankNodes(channel, f.nodes) {
-		if edge := f.byName[node.Name]; edge.isInLocation(location) {
-			local = append(local, edge)
-		} else {
-			remote = append(remote, edge)
+// iterateEdges yields the channel's rendezvous order with zones alternating, and with the edges in the location first.
+func (f *fleet) iterateEdges(channel, location string) iter.Seq[*edgeLoad] {
+	return func(yield func(*edgeLoad) bool) {
+		for _, ranking := range f.rankingsByLocation[location]() {
+			for index := range ranking.IterateInterleaved(channel) {
+				if !yield(&f.edges[index]) {
+					return
+				}
+			}
 		}
 	}
-	return append(interleaveZones(local), interleaveZones(remote)...)
-}
-
-func interleaveZones(edges []*edgeLoad) []*edgeLoad {
-	return topology.InterleaveZones(edges, func(edge *edgeLoad) string { return edge.node.Zone })
 }

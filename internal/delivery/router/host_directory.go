@@ -25,7 +25,8 @@ var hostDirectoryHead = httpserver.NewHead(http.StatusOK, []httpserver.Field{
 type HostDirectory struct {
 	Directory topology.Directory
 	// These return a node's newest report, or nil if the node has stopped reporting.
-	FindIngestReport, FindEdgeReport func(nodeName string) *status.Report
+	FindIngestReport func(nodeName string) *status.Report
+	FindEdgeLoad     func(nodeName string) *status.Load
 	// IsBehindTLSProxy is that of Config.
 	IsBehindTLSProxy bool
 }
@@ -95,9 +96,10 @@ func (d HostDirectory) describeAudience(channel, audienceToken string) *hostAudi
 	}
 	audience := &hostAudience{}
 	for _, edge := range d.Directory.ListNodes(topology.RoleEdge) {
-		if report := d.FindEdgeReport(edge.Name); report != nil {
-			audience.ViewerCount += report.Channels[channel].ViewerCount
-			audience.CanDeliver = audience.CanDeliver || !report.Channels[channel].IsStale
+		if load := d.FindEdgeLoad(edge.Name); load != nil {
+			entry, _ := load.FindChannel(channel)
+			audience.ViewerCount += entry.ViewerCount
+			audience.CanDeliver = audience.CanDeliver || !entry.IsStale
 		}
 	}
 	return audience

@@ -13,6 +13,13 @@ type nodesByRole map[topology.Role][]topology.Node
 
 func (n nodesByRole) ListNodes(role topology.Role) []topology.Node { return n[role] }
 
+func extractLoad(report *status.Report) *status.Load {
+	if report == nil {
+		return nil
+	}
+	return report.ExtractLoad()
+}
+
 func TestHostDirectory(t *testing.T) {
 	findReport := func(nodeName string) *status.Report {
 		return map[string]*status.Report{
@@ -22,7 +29,7 @@ func TestHostDirectory(t *testing.T) {
 			"edge-2":   {Channels: map[string]status.Channel{"shop": {ViewerCount: 4}}},
 		}[nodeName]
 	}
-	directory := HostDirectory{FindIngestReport: findReport, FindEdgeReport: findReport, Directory: nodesByRole{
+	directory := HostDirectory{FindIngestReport: findReport, FindEdgeLoad: func(name string) *status.Load { return extractLoad(findReport(name)) }, Directory: nodesByRole{
 		topology.RoleEdge: {{Name: "edge-1"}, {Name: "edge-2"}, {Name: "edge-3"}},
 		topology.RoleIngest: {
 			{Name: "draining", IngestAddress: "a:1935", IsDraining: true}, {Name: "healthy", IngestAddress: "b:1935"}, {Name: "silent", IngestAddress: "c:1935"},
@@ -36,7 +43,7 @@ func TestHostDirectory(t *testing.T) {
 	assert.Nil(t, directory.describeAudience("other", "token"))
 
 	for name, report := range map[string]*status.Report{"silent edges": nil, "stale edges": {Channels: map[string]status.Channel{"shop": {IsStale: true}}}} {
-		directory.FindEdgeReport = func(string) *status.Report { return report }
+		directory.FindEdgeLoad = func(string) *status.Load { return extractLoad(report) }
 		assert.Equal(t, &hostAudience{}, directory.describeAudience("shop", "token"), name)
 	}
 }

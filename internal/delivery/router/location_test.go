@@ -17,7 +17,7 @@ import (
 // locationSimulation plays one shard of a scenario on the three edges of one location.
 type locationSimulation struct {
 	*testFleet
-	routing *selector
+	routing *testSelector
 	start   time.Time
 	// pending is sorted by join time.
 	pending []scenario.Session
@@ -120,7 +120,7 @@ func TestSmallChannelStaysOnItsBackupAfterItsPrimaryReturns(t *testing.T) {
 
 	fleet.viewers[backup.Name], fleet.viewers[primary.Name] = fleet.viewers[primary.Name], nil
 	fleet.publishReports()
-	for _, current := range []*selector{routing, fleet.newSelector()} {
+	for _, current := range []*testSelector{routing, fleet.newSelector()} {
 		assert.Equal(t, map[string]int{backup.Name: 100}, fleet.collectPrimaries(current, ""))
 	}
 }

@@ -1,7 +1,7 @@
 package router
 
 import (
-	"cmp"
+	"iter"
 	"math/rand/v2"
 	"slices"
 )
@@ -35,9 +35,9 @@ func (s *edgeSet) computePenalty(edge *edgeLoad) (sum penalty) {
 			sum |= reason
 		}
 	}
-	entry, isSubscribed := edge.report.Channels[s.channel]
-	add(penaltyNoRoom, !isSubscribed && (edge.spareCapacity() == 0 || edge.report.IsMemoryFull))
-	add(penaltyRemote, !s.isOverflowing && !edge.isInLocation(s.location))
+	entry, isSubscribed := edge.load.FindChannel(s.channel)
+	add(penaltyNoRoom, !isSubscribed && (edge.spareCapacity() == 0 || edge.load.IsMemoryFull))
+	add(penaltyRemote, !s.isOverflowing && !isInLocation(edge.node, s.location))
 	// During a slow takeover no edge can confirm the channel, and another subscription would outlast it by minutes.
 	add(penaltyStale, entry.IsStale && (s.isConfirmed || !edge.hasCurrentChannel))
 	add(penaltySilent, !edge.isReporting)
@@ -48,9 +48,8 @@ func (s *edgeSet) computePenalty(edge *edgeLoad) (sum penalty) {
 // selectCandidates sets candidates to the first edges that have the lowest penalty, and returns their viewers of the
 // channel.
 func (s *edgeSet) selectCandidates(subscribers []subscriber) (viewerCount int) {
-	firstSpareIndex := slices.IndexFunc(s.order, (*edgeLoad).hasSpareCapacity)
-	s.isOverflowing = firstSpareIndex < 0 || !s.order[firstSpareIndex].isInLocation(s.location)
-	s.isConfirmed = slices.ContainsFunc(subscribers, func(other subscriber) bool { return !other.isStale })
+	s.isOverflowing = !s.fleet.hasSpareCapacity[s.location]
+	s.isConfirmed = slices.ContainsFunc(subscribers, func(other subscriber) bool { return !other.IsStale })
 
 	var candidates []*edgeLoad
 	lowest := penaltySilent - 1
@@ -63,15 +62,17 @@ func (s *edgeSet) selectCandidates(subscribers []subscriber) (viewerCount int) {
 			candidates, viewerCount = append(candidates, edge), viewerCount+edgeViewerCount
 		}
 	}
-	slices.SortStableFunc(subscribers, func(a, b subscriber) int { return cmp.Compare(b.viewerCount, a.viewerCount) })
 	for _, subscriber := range subscribers {
-		consider(subscriber.edge, subscriber.viewerCount)
+		consider(subscriber.edge, subscriber.ViewerCount)
 	}
 	// The limit lets a set double in each refreshInterval.
 	limit := len(candidates) + 2*max(s.size, balancingSetSize)
-	for index := 0; index < len(s.order) && (lowest > 0 || len(candidates) < limit); index++ {
-		if _, isSubscribed := s.order[index].report.Channels[s.channel]; !isSubscribed {
-			consider(s.order[index], 0)
+	for edge := range s.fleet.iterateEdges(s.channel, s.location) {
+		if _, isSubscribed := edge.load.FindChannel(s.channel); !isSubscribed {
+			consider(edge, 0)
+		}
+		if lowest == 0 && len(candidates) >= limit {
+			break
 		}
 	}
 	s.candidates = interleaveZones(candidates[:min(len(candidates), limit)])
@@ -86,15 +87,17 @@ func (s *edgeSet) selectBackup(primary *edgeLoad, random *rand.Rand) (backup *ed
 		drawn[index] = s.drawMember(random)
 	}
 	lowest := penaltyDraining
-	for _, edges := range [][]*edgeLoad{drawn[:], s.candidates, s.order} {
-		for index := 0; index < len(edges) && lowest > 0; index++ {
-			edge := edges[index]
+	for _, edges := range []iter.Seq[*edgeLoad]{slices.Values(drawn[:]), slices.Values(s.candidates), s.fleet.iterateEdges(s.channel, s.location)} {
+		for edge := range edges {
 			edgePenalty := s.computePenalty(edge)
-			if edge.node.Zone == primary.node.Zone {
+			if edge.node.Zone == primary.node.Zone && s.fleet.zoneCount > 1 {
 				edgePenalty |= penaltySameZone
 			}
 			if edge != primary && edgePenalty < lowest {
 				lowest, backup = edgePenalty, edge
+			}
+			if lowest == 0 {
+				return backup
 			}
 		}
 	}

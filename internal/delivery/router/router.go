@@ -19,6 +19,7 @@ import (
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
 	"vaselka/internal/transport/httpserver"
+	"vaselka/internal/transport/wait"
 )
 
 const (
@@ -33,8 +34,8 @@ type Config struct {
 	// Location is this router's own, which applies to all of its viewers. If it is empty, viewers may name one.
 	Location  string
 	Directory topology.Directory
-	// FindReport returns an edge's newest load report, and false if the edge has stopped reporting.
-	FindReport func(nodeName string) (status.Report, bool)
+	// FindLoad returns an edge's newest load, or nil if the edge has stopped reporting.
+	FindLoad func(nodeName string) *status.Load
 	// CachedLadder returns the rungs of a channel that is known to be broadcasting, and none otherwise.
 	CachedLadder func(channel string) media.Ladder
 	// CachedStreamID returns the stream of a channel that is known to have a broadcast, and false otherwise.
@@ -80,12 +81,14 @@ type Router struct {
 	// playerReports maps the names of channels with recent reports to a *cmcd.Counter.
 	playerReports sync.Map
 
+	selector *selector
+
+	// mutex guards playlists.
 	mutex     sync.Mutex
-	selector  *selector
 	playlists map[playlistKey]*httpserver.Response
 }
 
-// New returns a router whose workers are running. Serve adds a listener to it, and Close stops it.
+// New returns a router whose workers are running. Serve adds a listener to it, FollowEdges keeps it current, and Close stops it.
 func New(config Config) (router *Router, err error) {
 	router = &Router{
 		config: config,
@@ -96,6 +99,7 @@ func New(config Config) (router *Router, err error) {
 		lookupSemaphore: make(chan struct{}, maxLookupCount),
 	}
 	router.selector = newSelector(&router.config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	router.RefreshEdges()
 	router.Server, err = httpserver.NewServer(httpserver.DefaultKind(), httpserver.Options{
 		NewHandler: func(worker httpserver.Worker) httpserver.Handler {
 			return &handler{router, frontend.Dispatcher{Worker: worker, Endpoints: config.Endpoints}}
@@ -111,10 +115,18 @@ func New(config Config) (router *Router, err error) {
 	return router, err
 }
 
+// RefreshEdges reads the registered edges and their loads.
+func (r *Router) RefreshEdges() { r.selector.refresh(time.Now()) }
+
+// FollowEdges repeats RefreshEdges until ctx ends.
+func (r *Router) FollowEdges(ctx context.Context) {
+	for wait.Sleep(ctx, refreshInterval) {
+		r.RefreshEdges()
+	}
+}
+
 // selectEdges may be called from any worker.
 func (r *Router) selectEdges(channel, requestedLocation string) []topology.Node {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	return r.selector.selectEdges(time.Now(), channel, r.resolveLocation(requestedLocation))
 }
 

@@ -64,9 +64,11 @@ func (f *testFleet) publishReports() {
 func (f *testFleet) buildConfig() Config {
 	return Config{
 		Directory: f,
-		FindReport: func(name string) (status.Report, bool) {
-			report, isFound := f.reports[name]
-			return report, isFound
+		FindLoad: func(name string) *status.Load {
+			if report, isFound := f.reports[name]; isFound {
+				return report.ExtractLoad()
+			}
+			return nil
 		},
 		HasChannel:     func(_ context.Context, channel string) (bool, error) { return channel != "mistyped", nil },
 		GetEndTime:     func(string) time.Time { return time.Time{} },
@@ -80,13 +82,27 @@ func (f *testFleet) buildConfig() Config {
 	}
 }
 
-func (f *testFleet) newSelector() *selector {
+// testSelector refreshes itself as Router.FollowEdges would, on the clock of its selections.
+type testSelector struct {
+	*selector
+	refreshedAt time.Time
+}
+
+func (s *testSelector) selectEdges(now time.Time, channel, location string) []topology.Node {
+	if now.Sub(s.refreshedAt) >= refreshInterval {
+		s.refresh(now)
+		s.refreshedAt = now
+	}
+	return s.selector.selectEdges(now, channel, location)
+}
+
+func (f *testFleet) newSelector() *testSelector {
 	config := f.buildConfig()
-	return newSelector(&config, rand.New(rand.NewPCG(1, 2)))
+	return &testSelector{selector: newSelector(&config, rand.New(rand.NewPCG(1, 2)))}
 }
 
 // joinViewers adds viewers at a constant rate, with a report each second.
-func (f *testFleet) joinViewers(routing *selector, seconds, joinsPerSecond int, drawChannel func() string) {
+func (f *testFleet) joinViewers(routing *testSelector, seconds, joinsPerSecond int, drawChannel func() string) {
 	for range seconds {
 		for range joinsPerSecond {
 			f.now = f.now.Add(time.Second / time.Duration(joinsPerSecond))
@@ -98,7 +114,7 @@ func (f *testFleet) joinViewers(routing *selector, seconds, joinsPerSecond int, 
 }
 
 // collectPrimaries returns how often each edge is the primary in 100 draws, spread over 10 s.
-func (f *testFleet) collectPrimaries(routing *selector, location string) map[string]int {
+func (f *testFleet) collectPrimaries(routing *testSelector, location string) map[string]int {
 	countByName := map[string]int{}
 	for range 100 {
 		f.now = f.now.Add(refreshInterval)

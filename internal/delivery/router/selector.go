@@ -1,59 +1,94 @@
 package router
 
 import (
-	"maps"
 	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"vaselka/internal/cluster/topology"
 )
 
-// refreshInterval is how long the fleet's loads and a set's members are reused. It is short against the 500 ms
-// between reports, so that a dead edge leaves the answers promptly.
-const refreshInterval = 100 * time.Millisecond
+const (
+	// refreshInterval is how long a fleet and a set's members are used. It is short against the 500 ms
+	// between reports, so that a dead edge leaves the answers promptly.
+	refreshInterval = 100 * time.Millisecond
+	// sweptShardCount shards are searched for unused sets in each refresh.
+	sweptShardCount = 16
+)
 
 type edgeSetKey struct{ channel, location string }
 
-// selector chooses edges for viewers. It has no I/O and no clock, and all of its state can be lost without harm.
+// selector chooses edges for viewers. It has no I/O and no clock, and all of its state can be lost without harm. Selections run
+// concurrently, and wait only for those of the same shard.
 type selector struct {
-	config      *Config
-	random      *rand.Rand
-	fleet       fleet
-	refreshedAt time.Time
-	sets        map[edgeSetKey]*edgeSet
+	config *Config
+	fleet  atomic.Pointer[fleet]
+	shards [shardCount]setShard
+	// refreshMutex keeps two refreshes from starting at one fleet.
+	refreshMutex sync.Mutex
 }
 
-func newSelector(config *Config, random *rand.Rand) *selector {
-	return &selector{config: config, random: random, sets: map[edgeSetKey]*edgeSet{}}
+type setShard struct {
+	mutex  sync.Mutex
+	random *rand.Rand
+	sets   map[edgeSetKey]*edgeSet
+}
+
+func newSelector(config *Config, seeds *rand.Rand) *selector {
+	s := &selector{config: config}
+	for index := range s.shards {
+		s.shards[index].random, s.shards[index].sets = rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())), map[edgeSetKey]*edgeSet{}
+	}
+	s.fleet.Store(&fleet{membership: newMembership(config.Location, nil)})
+	return s
 }
 
 // selectEdges returns a primary and usually a backup for one viewer, or nothing if no edge is usable. A location
 // that has no edge is treated as none, which also bounds the number of sets.
 func (s *selector) selectEdges(now time.Time, channel, location string) []topology.Node {
-	s.refresh(now)
-	if !s.fleet.locations[location] {
+	shard := &s.shards[findShardIndex(channel)]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	edges := s.fleet.Load()
+	if edges.rankingsByLocation[location] == nil {
 		location = ""
 	}
-	set := s.sets[edgeSetKey{channel, location}]
+	set := shard.sets[edgeSetKey{channel, location}]
 	if set == nil {
-		set = &edgeSet{channel: channel, location: location}
-		s.sets[edgeSetKey{channel, location}] = set
+		set = &edgeSet{channel: strings.Clone(channel), location: strings.Clone(location)} // They are substrings of a request.
+		shard.sets[edgeSetKey{set.channel, set.location}] = set
 	}
 	set.recordJoin(now)
-	if set.resizedAt.Before(s.refreshedAt) {
-		set.resize(now, &s.fleet)
+	if set.fleet != edges {
+		set.resize(now, edges)
 	}
 	nodes := make([]topology.Node, 0, 2)
-	for _, edge := range set.drawEdges(s.random) {
-		nodes = append(nodes, edge.node)
+	for _, edge := range set.drawEdges(shard.random) {
+		nodes = append(nodes, *edge.node)
 	}
 	return nodes
 }
 
+// refresh replaces the fleet. The owner calls it every refreshInterval.
 func (s *selector) refresh(now time.Time) {
-	if now.Sub(s.refreshedAt) >= refreshInterval {
-		s.fleet.update(s.config)
-		maps.DeleteFunc(s.sets, func(_ edgeSetKey, set *edgeSet) bool { return now.Sub(set.lastJoinAt) > 2*shrinkDelay })
-		s.refreshedAt = now
+	s.refreshMutex.Lock()
+	defer s.refreshMutex.Unlock()
+	edges := s.fleet.Load().buildSuccessor(s.config)
+	s.fleet.Store(edges)
+	for offset := range sweptShardCount {
+		s.shards[(edges.version*sweptShardCount+offset)%shardCount].sweepSets(now)
+	}
+}
+
+// sweepSets deletes the sets that have had no join for long, and makes the others release their fleets.
+func (s *setShard) sweepSets(now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, set := range s.sets {
+		if set.selection = (selection{}); now.Sub(set.lastJoinAt) > 2*shrinkDelay {
+			delete(s.sets, key)
+		}
 	}
 }

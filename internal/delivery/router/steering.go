@@ -85,9 +85,7 @@ func (r *Router) buildSteeringManifest(request playlistRequest, ladder media.Lad
 	}
 	// Some players quote the pathway.
 	previousNames = append([]string{strings.Trim(query.Get("_HLS_pathway"), `"`)}, previousNames...)
-	r.mutex.Lock()
 	edges := r.selector.renewEdges(time.Now(), request.Channel, r.resolveLocation(location), previousNames)
-	r.mutex.Unlock()
 	if len(edges) == 0 {
 		return noEdgeResponse
 	}
@@ -115,7 +113,6 @@ func (r *Router) buildSteeringManifest(request playlistRequest, ladder media.Lad
 
 // renewEdges returns the first usable ones of the named edges, and selects more if they are too few.
 func (s *selector) renewEdges(now time.Time, channel, location string, names []string) []topology.Node {
-	s.refresh(now)
 	var nodes []topology.Node
 	addNode := func(node topology.Node) {
 		if len(nodes) < pathwayCount && !slices.Contains(listNames(nodes), node.Name) {
@@ -123,8 +120,8 @@ func (s *selector) renewEdges(now time.Time, channel, location string, names []s
 		}
 	}
 	for _, name := range names {
-		if edge := s.fleet.byName[name]; edge != nil && edge.isUsable() && !edge.report.Channels[channel].IsStale {
-			addNode(edge.node)
+		if edge := s.fleet.Load().findEdge(name); edge != nil && edge.isUsable() && !edge.isStale(channel) {
+			addNode(*edge.node)
 		}
 	}
 	if len(nodes) < pathwayCount {
