@@ -11,9 +11,12 @@ const (
 	// discontinuityReserve is how far a record's number may exceed one that etcd or every member knows. The report of any one
 	// member therefore bounds the numbers of a lost timeline, and a writer needs no etcd to go on.
 	discontinuityReserve = 8
+	// discontinuityLimitReserve is how far DiscontinuityLimit is set ahead, with each write of a state that has a commit. A segment adds at
+	// most one discontinuity, so 4,000 remain when the sequence limit is raised.
+	discontinuityLimitReserve = 4800
 )
 
-// findDiscontinuityLimit returns a number that no record of the channel exceeds. A segment adds at most one discontinuity.
+// findDiscontinuityLimit returns a number that no record of the channel exceeds.
 func (s State) findDiscontinuityLimit() uint64 {
 	if last := s.decodePreviousHeader(); isEnd(last) {
 		return last.DiscontinuityCount
@@ -43,10 +46,13 @@ func (s State) selectFirstDiscontinuityCount(channelID, firstSequence uint64) (c
 	return media.CalculateFirstDiscontinuityCount(count, s.IsOpen()), isRestarted
 }
 
-// canSendDiscontinuity reports whether discontinuityReserve allows a record with the given number.
+// canSendDiscontinuity reports whether DiscontinuityLimit and discontinuityReserve allow a record with the given number.
 func (w *Writer) canSendDiscontinuity(count uint64) bool {
 	if count <= w.channel.state.KnownDiscontinuityCount+discontinuityReserve {
 		return true
+	}
+	if count > w.channel.state.DiscontinuityLimit {
+		return false
 	}
 	for _, f := range w.listProbedFollowers() {
 		if count > f.knownDiscontinuityCount+discontinuityReserve {

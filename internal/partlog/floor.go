@@ -52,7 +52,7 @@ func (s State) ApplyRestoredFloor(floor State) (State, bool) {
 func CanSequenceLimitFollow(later, earlier uint64) bool { return later+sequenceReserve >= earlier }
 
 // estimateSequenceLimit returns a bound on the sequence numbers of a cluster whose highest limit was backupLimit at
-// backupTime. The fixed margin covers 115 days of segments or 2,000 abandoned timelines, whatever the clocks say. The
+// backupTime. The fixed margin covers 115 days of segments or 57 abandoned timelines, whatever the clocks say. The
 // second one grows with the backup's age, so that a repeated restore starts above what followed the previous one. It
 // grows as a square root, because some players need numbers below 2^31.
 func estimateSequenceLimit(backupLimit uint64, backupTime, now time.Time) uint64 {

@@ -8,9 +8,9 @@ import (
 
 const (
 	// sequenceReserve is how far ahead of the writer the sequence limit is set.
-	sequenceReserve = 4800
-	// minSequenceReserve is the distance at which the limit is raised: 33 minutes of the shortest segments, 0.5 s.
-	minSequenceReserve = 4000
+	sequenceReserve = minSequenceReserve + 800
+	// minSequenceReserve is the distance at which the limit is raised: 24 hours of the shortest segments, 0.5 s.
+	minSequenceReserve = 172_800
 )
 
 // sequenceEpoch is the origin of the lower bound on a timeline's first sequence number. If etcd's data is lost, the
@@ -37,7 +37,7 @@ type Numbering struct {
 	SequenceLimit uint64 `json:"sequence_limit"`
 	// RestoredSequenceLimit is the floor of a restore that has followed the creation of this state, or 0. The next timeline starts above it.
 	RestoredSequenceLimit uint64 `json:"restored_sequence_limit,omitempty"`
-	// DiscontinuityLimit is the highest discontinuity sequence number that is possible up to SequenceLimit. A timeline may lack it.
+	// DiscontinuityLimit is the highest discontinuity sequence number that a writer may send to a store. An earlier release may omit it.
 	DiscontinuityLimit uint64 `json:"discontinuity_limit,omitempty"`
 	// KnownDiscontinuityCount is the number of a record of the timeline, from which discontinuityReserve counts.
 	KnownDiscontinuityCount uint64 `json:"known_discontinuity_count,omitempty"`
@@ -52,7 +52,7 @@ func (s State) startNumbering(channelID uint64, random uint64, wallTime time.Tim
 	next := Numbering{Epoch: s.Epoch, RestoredEpoch: s.RestoredEpoch, ChannelFirstSequence: s.ChannelFirstSequence}
 	next.FirstSequence = max(highestSequence+1, s.RestoredSequenceLimit+1, countSecondsSinceEpoch(wallTime))
 	count, isRestarted := s.selectFirstDiscontinuityCount(channelID, next.FirstSequence)
-	next.FirstDiscontinuityCount, next.KnownDiscontinuityCount = count, count
+	next.FirstDiscontinuityCount, next.KnownDiscontinuityCount, next.DiscontinuityLimit = count, count, count+discontinuityLimitReserve
 	if channelID != s.ChannelID {
 		next.Epoch = max(next.Epoch, s.RestoredEpoch)
 	}

@@ -28,8 +28,8 @@ func (s State) recordCommit(committed *media.Header) State {
 		return s
 	}
 	s.Predecessor = nil
-	s.DiscontinuityLimit = committed.DiscontinuityCount + s.SequenceLimit - committed.Sequence
 	s.KnownDiscontinuityCount = max(s.KnownDiscontinuityCount, committed.DiscontinuityCount)
+	s.DiscontinuityLimit = max(s.DiscontinuityLimit, s.KnownDiscontinuityCount+discontinuityLimitReserve)
 	events := media.SelectEventsAfter(committed.Events, s.EventPosition)
 	if len(events) > 0 {
 		s.EventPosition = events[len(events)-1].Position

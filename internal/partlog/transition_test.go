@@ -37,7 +37,7 @@ func TestClosedGenerationsCoverTheWindowAndStayBounded(t *testing.T) {
 func TestRepeatedRestoreStartsAboveWhatFollowedThePreviousOne(t *testing.T) {
 	const age, interval = 24 * time.Hour, 10 * time.Minute
 	first := estimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.Add(age))
-	require.Greater(t, estimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.Add(age+interval)), first+10*sequenceReserve)
+	require.Greater(t, estimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.Add(age+interval)), first+48_000)
 	require.Less(t, estimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.AddDate(10, 0, 0)), uint64(1<<31))
 }
 
@@ -53,7 +53,9 @@ func TestDiscontinuityCountsRiseAndStaySmall(t *testing.T) {
 	}
 	first := startTimeline(State{Membership: Membership{Generation: 1}})
 	end := buildHeader(first, media.KindEnd, 100, 7)
-	old := first
+	unlimited := first // An earlier release wrote it.
+	unlimited.SequenceLimit, unlimited.DiscontinuityLimit = first.FirstSequence+4800, 0
+	old := unlimited
 	old.FirstDiscontinuityCount = old.FirstSequence - 1
 	old.SequenceLimit |= 1
 	abandonTimeline := func(state State) State {
@@ -68,8 +70,9 @@ func TestDiscontinuityCountsRiseAndStaySmall(t *testing.T) {
 		"first":                   {State{Membership: Membership{Generation: 1}}, 0, false},
 		"ended":                   {first.closeAt(end, nil), 8, false},
 		"released":                {first.release(end, ""), 8, false},
-		"lost":                    {abandonTimeline(first.recordCommit(buildHeader(first, media.KindGap, 100, 7))), 7 + sequenceReserve - 100 + 2, true},
-		"lost without a limit":    {abandonTimeline(first), sequenceReserve + 1, true},
+		"lost":                    {abandonTimeline(first.recordCommit(buildHeader(first, media.KindGap, 100, 7))), 7 + discontinuityLimitReserve + 2, true},
+		"lost without a commit":   {abandonTimeline(first), discontinuityLimitReserve + 1, true},
+		"lost without a limit":    {abandonTimeline(unlimited), 4800 + 1, true},
 		"lost in an old release":  {abandonTimeline(old), old.SequenceLimit + 1, true},
 		"restored":                {State{Numbering: Numbering{IsRestored: true, SequenceLimit: 42_000_000}}, 42_000, false},
 		"ended in an old release": {first.closeAt(buildHeader(first, media.KindEnd, 100, first.FirstSequence), nil), 0, false},

@@ -19,8 +19,12 @@ a position of the old timeline after the new one had committed, which breaks P3.
 
 **Cost.** A writer raises its limit every 800 segments instead of 1,800. An abandoned timeline skips up to 4,800 numbers instead of 3,600. A writer that is cut off keeps its window in memory until it learns of its successor.
 
-**Tests.** `TestChannelResumesWithoutEtcdWhenItsStoreReturns`, `TestMemberThatHasForgottenItsSealRenewsNoLease` and `TestSequenceLimitLastsForThirtyMinutesOfShortSegments`.
+**Tests.** `TestChannelResumesWithoutEtcdWhenItsStoreReturns`, `TestMemberThatHasForgottenItsSealRenewsNoLease` and `TestChannelOutlastsADayOfShortSegmentsWithoutEtcd`.
 
-**24 hours, on paper.** That needs a reserve of 173,000 numbers. A timeline that is lost with all its members raises the discontinuity number by the reserve too, and hls.js
-[scans an array of that length](hang-22-hlsjs-and-large-discontinuity-numbers.md). The fixed margin of a restore would cover 57 lost timelines instead of 2,000. The discontinuity numbers therefore need a limit of their own
-in etcd first, and the restore a larger margin. Neither is built.
+**24 hours.** That needs a reserve of 173,000 numbers. The discontinuity limit was derived from the sequence limit, so a timeline that was lost with all its members would have raised it by as
+much, and hls.js [scans an array of that length](hang-22-hlsjs-and-large-discontinuity-numbers.md). It is now a limit of its own, 4,800 ahead, which the writer respects
+(`TestDiscontinuityLimitHoldsWithoutEtcd`). A lost timeline skips 173,000 media sequence numbers, so 2^31 lasts for about 11,000 successive losses beyond one every two days.
+The fixed margin of a restore covers 57 lost timelines instead of 2,000, and that of a backup which is a day old 85 more. It was not raised: a restore starts a new stream, whose URLs do not
+depend on it. The day is simulated with 100 numbers per record; no process has run for a day without etcd.
+The same cost applies to two recoveries from one backup that is a day old. The second starts 51,000 higher if it is 10 minutes later. That covered ten timelines lost in between, and
+now none for the first 35 minutes. Only a playlist URL without `?stream=` can notice. Its test keeps the same number, which is no longer ten reserves.

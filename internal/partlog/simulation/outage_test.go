@@ -57,20 +57,42 @@ func TestMemberThatHasForgottenItsSealRenewsNoLease(t *testing.T) {
 	})
 }
 
-func TestSequenceLimitLastsForThirtyMinutesOfShortSegments(t *testing.T) {
+func TestChannelOutlastsADayOfShortSegmentsWithoutEtcd(t *testing.T) {
 	t.Parallel()
-	const segmentCount = uint64(30 * time.Minute / (500 * time.Millisecond))
+	const segmentCount, stride = uint64(24 * time.Hour / (500 * time.Millisecond)), 100
 	w := startFaultlessWorld(1)
 	c := w.channels[0]
 	c.isWorkloadPaused = true
 	w.runUntil(w.now + time.Second)
-	for b := c.encoderBroadcast; b.last.Sequence < b.writer.FirstSequence+3*segmentCount; {
+	b := c.encoderBroadcast
+	appendSegments := func() {
 		b.last = b.buildRecord()
-		b.last.Position = media.Position{Sequence: b.last.Sequence + 100}
+		b.last.Position = media.Position{Sequence: b.last.Sequence + stride}
 		b.writer.Append(b.last.Record)
 		w.runUntil(w.now + media.PartTarget)
+	}
+	for b.last.Sequence < b.writer.FirstSequence+10_000 {
+		appendSegments()
 		require.GreaterOrEqual(t, c.state.SequenceLimit, b.last.Sequence+segmentCount)
 	}
+	w.blockEtcd(w.hosts, time.Hour)
+	for end := b.last.Sequence + segmentCount; b.last.Sequence+stride <= end; {
+		appendSegments()
+	}
+	require.Equal(t, b.last.Sequence, c.newest.Sequence)
+}
+
+func TestDiscontinuityLimitHoldsWithoutEtcd(t *testing.T) {
+	t.Parallel()
+	w := startFaultlessWorld(1)
+	c := w.channels[0]
+	c.hasDiscontinuities = true
+	limit := c.state.DiscontinuityLimit
+	w.blockEtcd(w.hosts, 20*time.Minute)
+	w.runUntil(w.now + 19*time.Minute)
+	require.Equal(t, limit, c.newest.DiscontinuityCount)
+	w.runUntil(w.now + 2*time.Minute)
+	require.Greater(t, c.newest.DiscontinuityCount, limit)
 }
 
 func TestChannelLeavesTwoSlowOrBlockedDisks(t *testing.T) {
