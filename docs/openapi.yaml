@@ -177,6 +177,31 @@ paths:
       responses:
         "200": { description: The result, content: { application/json: { schema: { $ref: "#/components/schemas/RestoreResult" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/pathways:
+    get:
+      operationId: listPathways
+      summary: List the cluster's own edges and the CDNs, with their weights
+      responses:
+        "200": { description: The pathways, content: { application/json: { schema: { $ref: "#/components/schemas/Pathways" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: updatePathways
+      summary: Change the weights by which routers divide viewers
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [weights]
+              properties:
+                weights:
+                  type: object
+                  description: Keyed by name. -1 restores the default, which is 0 for `edges` and 100 for a CDN.
+                  additionalProperties: { type: integer, minimum: -1, maximum: 1000000 }
+      responses:
+        "200": { description: All pathways, content: { application/json: { schema: { $ref: "#/components/schemas/Pathways" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/admin-tokens:
     get:
       operationId: listAdminTokens
@@ -311,6 +336,7 @@ components:
         name: { type: string }
         role: { type: string, enum: [ingest, origin, relay, edge, router] }
         parent: { type: string }
+        viewer_seconds: { type: number, description: What its viewers have watched since the edge subscribed }
         child_count: { type: integer }
         viewer_count: { type: integer }
         stale: { type: boolean, description: The node cannot confirm that it has the newest part }
@@ -450,6 +476,8 @@ components:
         tls_url: { type: string }
         ingest_address: { type: string }
         protocol_version: { type: integer, description: Nodes with different values refuse each other }
+        shield: { type: boolean, description: The edge serves only CDNs }
+        cdn_names: { type: string, description: "The CDNs of a router, separated by spaces" }
         draining: { type: boolean }
         state: { type: string, enum: [up, draining, unreachable, down] }
         reporting: { type: boolean, description: False if this control node receives no status from the node }
@@ -457,6 +485,17 @@ components:
         channel_count: { type: integer }
         viewer_count: { type: integer, description: "An edge's admitted connections; a browser on HTTP/1.1 has several" }
         viewer_capacity: { type: integer }
+    Pathways:
+      type: object
+      properties:
+        pathways:
+          type: array
+          items:
+            type: object
+            properties:
+              name: { type: string, description: "`edges`, or the name in a router's --cdn" }
+              weight: { type: integer }
+              router_count: { type: integer, description: The running routers that offer the pathway }
     Backup:
       type: object
       required: [version]
@@ -482,6 +521,7 @@ components:
                   properties:
                     sha256: { type: string }
                     created_at: { type: string, format: date-time }
+        pathway_weights: { type: object, additionalProperties: { type: integer }, description: A restore keeps the weights that the cluster has }
         revoked_admin_tokens: { type: array, items: { type: string }, description: "Names that no later restore creates; since version 3" }
         revoked_admin_token_hashes:
           type: object

@@ -26,7 +26,7 @@ func TestScopedTokenAllowsOnlyItsOperations(t *testing.T) {
 		for scope, expected := range map[admin.Scope][]string{
 			admin.ScopeCues:     {"GET" + cuesPath, "POST" + cuesPath, "PATCH" + cuesPath + "/{id}", "DELETE" + cuesPath + "/{id}"},
 			admin.ScopePlayback: {"POST /v1/channels/{name}/tokens"},
-			admin.ScopeRead:     {"GET /v1/channels", "GET /v1/channels/{name}", "GET /v1/nodes"},
+			admin.ScopeRead:     {"GET /v1/channels", "GET /v1/channels/{name}", "GET /v1/nodes", "GET /v1/pathways"},
 		} {
 			authorization := f.issueToken(t, scope)
 			var allowed []string

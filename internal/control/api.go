@@ -41,6 +41,7 @@ type Config struct {
 	Channels     *metadata.Channels
 	States       *replication.States
 	UsedCueIDs   *origin.UsedCueIDs
+	Pathways     metadata.Pathways
 	Writers      Writers
 	// CueLimits return an error while a channel's cues must not start or change.
 	CueLimits []func(channelName string) error
@@ -115,6 +116,8 @@ func (a *API) listRoutes() []route {
 		newRoute("POST /v1/channels/{name}/tokens", admin.ScopePlayback, http.StatusCreated, a.createToken),
 		newRoute("GET /v1/nodes", admin.ScopeRead, http.StatusOK, a.listNodes),
 		newActionRoute("DELETE /v1/nodes/{name}", admin.ScopeAdmin, a.removeNode),
+		newRoute("GET /v1/pathways", admin.ScopeRead, http.StatusOK, a.listPathways),
+		newRoute("PATCH /v1/pathways", admin.ScopeAdmin, http.StatusOK, a.updatePathways),
 		newActionRoute("POST /v1/etcd/defragment", admin.ScopeAdmin, func(request *http.Request) error { return a.DefragmentEtcd(request.Context()) }),
 		newRoute("GET /v1/backup", admin.ScopeAdmin, http.StatusOK, a.backup),
 		newRoute("POST /v1/restore", admin.ScopeAdmin, http.StatusOK, a.restoreBackup),

@@ -43,6 +43,9 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	if backup.NodeRoles, err = a.readNodeRoles(request.Context(), revision); err != nil {
 		return admin.Backup{}, err
 	}
+	if backup.PathwayWeights, err = a.Pathways.ReadWeights(request.Context()); err != nil {
+		return admin.Backup{}, err
+	}
 	tokens, _, err := a.ScopedTokens.ListAtRevision(request.Context(), revision)
 	backup.ScopedTokens = make(map[string]admin.StoredToken, len(tokens))
 	for _, entry := range tokens {
@@ -80,6 +83,9 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	if err := validateNodeRoles(backup.NodeRoles); err != nil {
 		return admin.RestoreResult{}, err
 	}
+	if err := backup.PathwayWeights.Validate(); err != nil {
+		return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: %v", err)
+	}
 	tokens := map[string]admin.StoredToken{}
 	maps.Copy(tokens, backup.ScopedTokens)
 	for _, name := range backup.RevokedTokenNames {
@@ -96,6 +102,9 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 		return admin.RestoreResult{}, err
 	}
 	if err := a.restoreRoster(request.Context(), backup); err != nil {
+		return admin.RestoreResult{}, err
+	}
+	if err := a.restorePathwayWeights(request.Context(), backup.PathwayWeights); err != nil {
 		return admin.RestoreResult{}, err
 	}
 	for name, channel := range backup.Channels {

@@ -70,6 +70,8 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addTask(func(ctx context.Context) { replication.ReclaimStates(ctx, states, partlog.StateRetention) })
 	scopedTokens := control.NewScopedTokens(node.etcd)
 	node.addCache(scopedTokens)
+	pathways := metadata.NewPathways(node.etcd)
+	node.addCache(pathways)
 	roster := metadata.NewRoster(node.etcd)
 	node.addCache(roster)
 	usedCueIDs, etcdSpace := origin.NewUsedCueIDs(node.etcd), &metadata.SpaceMonitor{Client: node.etcd}
@@ -82,7 +84,7 @@ func (r *controlRole) setUp(node *Node) error {
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
 		Writers: origin.Client{Dialer: node.peerDialer}, GetReport: reports.Report,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
-		Roster: roster, DefragmentEtcd: node.etcd.Defragment,
+		Pathways: pathways, Roster: roster, DefragmentEtcd: node.etcd.Defragment,
 		TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(api.ReclaimCueIDs)

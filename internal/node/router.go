@@ -20,16 +20,22 @@ type routerRole struct {
 	workerCount  uint
 	steeringTTL  time.Duration
 	playbackKeys playbackKeyFile
+	pathways     pathwayConfig
 }
 
 func (r *routerRole) addFlags(flags *pflag.FlagSet) {
 	flags.UintVar(&r.workerCount, "workers", 0, "`number` of HTTP workers (default: one per core)")
 	flags.DurationVar(&r.steeringTTL, "steering-ttl", time.Minute, "time after which stock players ask which edges to use; 0 disables content steering")
 	r.playbackKeys.addFlag(flags)
+	r.pathways.addFlags(flags)
 }
 
 func (r *routerRole) setUp(node *Node) error {
 	tokenKeys, err := r.playbackKeys.load()
+	if err != nil {
+		return err
+	}
+	cdns, getWeights, err := r.pathways.setUp(node)
 	if err != nil {
 		return err
 	}
@@ -45,7 +51,7 @@ func (r *routerRole) setUp(node *Node) error {
 	server, err := router.New(router.Config{
 		Endpoints: node.endpoints, WatchPathPrefix: web.WatchPathPrefix, WorkerCount: int(r.workerCount), Logger: node.logger,
 		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
-		IsBehindTLSProxy: node.config.isBehindTLSProxy(),
+		IsBehindTLSProxy: node.config.isBehindTLSProxy(), CDNs: cdns, GetPathwayWeights: getWeights,
 		FindLoad: func(nodeName string) *status.Load {
 			// An edge without playback keys refuses private channels, so it ranks as one that has stopped reporting.
 			if load := loads.FindLoad(nodeName); load != nil && (tokenKeys == nil || !load.LacksPlaybackKeys) {

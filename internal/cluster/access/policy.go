@@ -43,11 +43,11 @@ var policy = map[topology.Role]struct {
 		services{"fanout-media": {origin}, "fanout-barrier": {origin}},
 	},
 	edge: {
-		metadata.Permissions{ReadTables: []string{"nodes/upstream", "roster/origin", "broadcasts", "catalog"}},
+		metadata.Permissions{ReadTables: []string{"nodes/upstream", "roster/origin", "broadcasts", "catalog", "pathways"}},
 		services{"fanout-media": {origin, relay}, "fanout-barrier": {origin, relay}},
 	},
 	router: {
-		metadata.Permissions{ReadTables: []string{"nodes", "broadcasts", "catalog"}},
+		metadata.Permissions{ReadTables: []string{"nodes", "broadcasts", "catalog", "pathways"}},
 		services{"status": {edge}, "thumbnails": {ingest}},
 	},
 }

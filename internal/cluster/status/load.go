@@ -10,8 +10,8 @@ import (
 // Load is the part of an edge's Report that routers need. Every router receives that of every edge, so it has its own encoding.
 // Its fields mean what those of Report do.
 type Load struct {
-	ViewerCount, ViewerCapacity     int
-	IsMemoryFull, LacksPlaybackKeys bool
+	ViewerCount, ViewerCapacity, CDNViewerCount int
+	IsMemoryFull, LacksPlaybackKeys             bool
 	// Channels is sorted by name.
 	Channels []ChannelLoad
 }
@@ -26,6 +26,7 @@ type ChannelLoad struct {
 // ExtractLoad returns the Load of an edge's report.
 func (r *Report) ExtractLoad() *Load {
 	load := &Load{ViewerCount: r.ViewerCount, ViewerCapacity: r.ViewerCapacity, IsMemoryFull: r.IsMemoryFull, LacksPlaybackKeys: r.LacksPlaybackKeys}
+	load.CDNViewerCount = r.CDNViewerCount
 	for name, channel := range r.Channels {
 		load.Channels = append(load.Channels, ChannelLoad{name, channel.ViewerCount, channel.IsStale})
 	}
@@ -70,4 +71,5 @@ func (l *Load) visitFields(f *codec.Fields) {
 		codec.Int(f, 2, &channel.ViewerCount)
 		f.Bool(3, &channel.IsStale)
 	})
+	codec.Int(f, 6, &l.CDNViewerCount)
 }

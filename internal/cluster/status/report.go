@@ -11,6 +11,8 @@ type Report struct {
 	// ViewerCount and ViewerCapacity are an edge's current viewers and the most that it serves at full bitrate.
 	ViewerCount    int `json:"viewer_count,omitempty"`
 	ViewerCapacity int `json:"viewer_capacity,omitempty"`
+	// CDNViewerCount counts the viewers who report to an edge through CDNs. They are not in ViewerCount.
+	CDNViewerCount int `json:"cdn_viewer_count,omitempty"`
 	// IsMemoryFull reports that an edge refuses the channels that it does not carry yet.
 	IsMemoryFull bool `json:"memory_full,omitempty"`
 	// IsIsolated reports that an ingest node is cut off from the origins, and so disconnects and refuses hosts.

@@ -46,6 +46,10 @@ type Node struct {
 	IngestAddress string `json:"ingest_address,omitempty"`
 	// ProtocolVersion is the node's wire.ProtocolVersion. Nodes of version 1 leave it at 0.
 	ProtocolVersion int `json:"protocol_version,omitempty"`
+	// IsShield marks an edge that serves only CDNs.
+	IsShield bool `json:"shield,omitempty"`
+	// CDNNames has those of a router's CDNs, separated by spaces.
+	CDNNames string `json:"cdn_names,omitempty"`
 	// IsDraining reports that the node is handing over its work and must receive no more.
 	IsDraining bool `json:"draining,omitempty"`
 }

@@ -174,6 +174,8 @@ type Backup struct {
 	RevokedTokenNames []string `json:"revoked_admin_tokens,omitempty"`
 	// RevokedTokenHashes lists, by name, the tokens that a restore revokes if an older backup has created them.
 	RevokedTokenHashes map[string][]string `json:"revoked_admin_token_hashes,omitempty"`
+	// PathwayWeights has those that an operator has set.
+	PathwayWeights metadata.PathwayWeights `json:"pathway_weights,omitempty"`
 	// HistoryID identifies the etcd cluster. A recovery changes it.
 	HistoryID string `json:"history_id,omitempty"`
 	// NodeRoles has, by name, the control nodes, for which revocations of admin tokens wait. After a recovery they are down until they register.

@@ -181,6 +181,8 @@ func (e *Edge) FillReport(report *status.Report) {
 		if len(channel.snapshot.Load().Window) == 0 && !isStale {
 			continue
 		}
+		reportedCount, _ := channel.cdnAudience.Summarize(now.Sub(channel.createdAt))
+		report.CDNViewerCount += reportedCount
 		report.UpdateChannel(channel.name, func(entry *status.Channel) {
 			entry.ViewerCount, entry.IsStale = channel.countViewers(now), entry.IsStale || isStale
 			entry.ViewerSeconds = channel.measureViewingTime(now).Seconds()

@@ -8,6 +8,7 @@ import (
 
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/cdn"
 )
 
 // minOverflowEdgeCount is the least number of edges in other locations that a router with a location monitors.
@@ -15,21 +16,24 @@ const minOverflowEdgeCount = 3
 
 // SelectMonitoredEdges returns the edges whose reports a router needs. A router with a location needs that location's
 // edges, and as many others to take their overflow. Reports then grow with the number of edges, and not with the
-// product of routers and edges.
+// product of routers and edges. Shields have the viewer counts of every location.
 func SelectMonitoredEdges(location string, edges []topology.Node) []topology.Node {
 	if location == "" {
 		return edges
 	}
-	var local, remote []topology.Node
+	var local, remote, shields []topology.Node
 	for _, edge := range edges {
-		if edge.Location == location {
+		switch {
+		case edge.IsShield:
+			shields = append(shields, edge)
+		case edge.Location == location:
 			local = append(local, edge)
-		} else {
+		default:
 			remote = append(remote, edge)
 		}
 	}
 	overflowCount := min(max(len(local), minOverflowEdgeCount), len(remote))
-	return append(local, topology.RankNodes(location, remote)[:overflowCount]...)
+	return slices.Concat(local, topology.RankNodes(location, remote)[:overflowCount], shields)
 }
 
 // fleet is the router's view of the edges at one time. It is immutable, and shares what has not changed with its predecessor.
@@ -41,23 +45,31 @@ type fleet struct {
 	// hasSpareCapacity has the locations in which an edge has any, and "" if there is one.
 	hasSpareCapacity map[string]bool
 	routerCount      int
+	headroom         cdn.Headroom
 	// version counts the fleets of a router.
 	version int
 }
 
 // membership has what changes only when an edge registers, drains or expires.
 type membership struct {
-	// registered is the directory's list of edges, and nodes the monitored ones among them.
-	registered, nodes []topology.Node
-	indexByName       map[string]int
+	// registered is the directory's list of edges, and nodes and shields the monitored ones among them.
+	registered, nodes, shields []topology.Node
+	indexByName                map[string]int
 	// rankingsByLocation has an entry for "" and for each location with an edge. It ranks the edges in it, and then the others.
 	rankingsByLocation map[string]func() [2]*topology.Ranking
 	zoneCount          int
 }
 
 func newMembership(routerLocation string, registered []topology.Node) *membership {
-	nodes := SelectMonitoredEdges(routerLocation, registered)
-	m := &membership{registered: registered, nodes: nodes, indexByName: make(map[string]int, len(nodes)), rankingsByLocation: map[string]func() [2]*topology.Ranking{}}
+	var nodes, shields []topology.Node
+	for _, node := range SelectMonitoredEdges(routerLocation, registered) {
+		if node.IsShield {
+			shields = append(shields, node)
+		} else {
+			nodes = append(nodes, node)
+		}
+	}
+	m := &membership{registered: registered, nodes: nodes, shields: shields, indexByName: make(map[string]int, len(nodes)), rankingsByLocation: map[string]func() [2]*topology.Ranking{}}
 	addLocation := func(location string) {
 		m.rankingsByLocation[location] = sync.OnceValue(func() [2]*topology.Ranking {
 			return [2]*topology.Ranking{
@@ -106,6 +118,7 @@ func (f *fleet) buildSuccessor(config *Config) *fleet {
 		}
 	}
 	scaleCapacities(next.edges)
+	next.headroom = next.measureHeadroom(config)
 	for _, edge := range next.edges {
 		if edge.hasSpareCapacity() && !next.hasSpareCapacity[edge.node.Location] {
 			next.hasSpareCapacity[edge.node.Location], next.hasSpareCapacity[""] = true, true

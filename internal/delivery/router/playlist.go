@@ -7,7 +7,6 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/frontend"
-	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
@@ -18,7 +17,7 @@ const maxCachedPlaylistCount = 8192
 
 var (
 	playlistFields = []httpserver.Field{
-		frontend.AllowOriginField, frontend.NoStoreField, frontend.VaryField, {Name: "Content-Type", Value: hls.ContentType},
+		frontend.AllowOriginField, frontend.PrivateField, frontend.VaryField, {Name: "Content-Type", Value: hls.ContentType},
 	}
 	endingResponse   = frontend.NewRetryLater(frontend.ReasonUnconfirmed, "the channel's broadcast is ending")
 	playlistHead     = httpserver.NewHead(http.StatusOK, playlistFields)
@@ -28,11 +27,13 @@ var (
 // playlistKey holds everything that a multivariant playlist without a token depends on.
 type playlistKey struct {
 	// ladder identifies an immutable ladder by its first element.
-	ladder                          *media.Rung
-	streamID                        media.StreamID
-	edgeNames, baseURLs             [pathwayCount]string
-	location                        string
-	isSwipe, acceptsGzip, isSteered bool
+	ladder    *media.Rung
+	streamID  media.StreamID
+	edgeNames [pathwayCount]string
+	locations [pathwayCount]channelLocation
+	// steering is the zero value without content steering.
+	steering    steeringState
+	acceptsGzip bool
 }
 
 func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *httpserver.Response {
@@ -45,20 +46,24 @@ func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *ht
 	}
 	edges := request.assignedEdges
 	if len(edges) == 0 {
-		edges = r.selectEdges(request.Channel, request.query.Get("location"))
+		edges = r.selectPathways(&request)
 	}
 	if len(edges) == 0 {
 		return noEdgeResponse
 	}
-	key := playlistKey{
-		ladder: &ladder[0], streamID: streamID, location: request.query.Get("location"),
-		isSwipe: request.query.Has(frontend.SwipeParameter), acceptsGzip: request.acceptsGzip, isSteered: request.isSteered,
+	key := playlistKey{ladder: &ladder[0], streamID: streamID, acceptsGzip: request.acceptsGzip}
+	if r.config.SteeringTTL > 0 && request.isSteered {
+		key.steering = r.describeSteering(&request, streamID)
 	}
 	for index, edge := range edges {
-		key.edgeNames[index], key.baseURLs[index] = edge.Name, request.formatBaseURL(edge)
+		var err error
+		key.edgeNames[index] = edge.Name
+		if key.locations[index], err = r.locateChannel(&request, edge); err != nil {
+			return frontend.NewAuthorizationError(err)
+		}
 	}
 	// No two viewers share a token, and a location that no edge has is arbitrary text.
-	if request.Token != "" || key.location != "" && key.location != edges[0].Location {
+	if request.Token != "" || key.steering.location != "" && key.steering.location != edges[0].Location {
 		return r.renderPlaylist(&key, ladder, edges)
 	}
 	r.mutex.Lock()
@@ -72,7 +77,7 @@ func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *ht
 }
 
 func (r *Router) cachePlaylist(key playlistKey, response *httpserver.Response) {
-	key.location = strings.Clone(key.location) // It is a substring of the request.
+	key.steering.location = strings.Clone(key.steering.location) // It is a substring of the request.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.playlists) >= maxCachedPlaylistCount {
@@ -82,16 +87,16 @@ func (r *Router) cachePlaylist(key playlistKey, response *httpserver.Response) {
 }
 
 func (r *Router) renderPlaylist(key *playlistKey, ladder media.Ladder, edges []topology.Node) *httpserver.Response {
-	playlist := hls.BuildMultivariantPlaylist(ladder, key.baseURLs[:len(edges)]...)
-	query := hls.FormatStreamQuery(key.streamID)
-	if key.isSwipe {
-		query = "?" + strings.TrimPrefix(strings.TrimPrefix(query, "?")+"&"+frontend.SwipeParameter+"=1", "&")
+	directoryURLs := make([]string, len(edges))
+	for index := range edges {
+		directoryURLs[index] = key.locations[index].directoryURL
 	}
+	playlist := hls.BuildMultivariantPlaylist(ladder, directoryURLs...)
 	for index := range playlist.Variants {
-		playlist.Variants[index].URI += query
+		playlist.Variants[index].URI += key.locations[index*len(edges)/len(playlist.Variants)].formatQuery(hls.FormatStreamQuery(key.streamID))
 	}
-	if r.config.SteeringTTL > 0 && key.isSteered {
-		addSteering(playlist, edges, key.location, key.streamID)
+	if key.steering.isUsed {
+		addSteering(playlist, edges, key.steering)
 	}
 	if key.acceptsGzip {
 		return gzipPlaylistHead.NewResponse(frontend.Compress(playlist.Render()))
@@ -105,12 +110,4 @@ func selectEdgeURL(edge topology.Node, isTLS bool) string {
 		return cmp.Or(edge.TLSURL, edge.URL)
 	}
 	return cmp.Or(edge.URL, edge.TLSURL)
-}
-
-func (r *playlistRequest) formatBaseURL(edge topology.Node) string {
-	baseURL := selectEdgeURL(edge, r.isTLS)
-	if r.Token != "" {
-		baseURL += token.FormatPathPrefix(r.Token)
-	}
-	return baseURL + hls.PathPrefix + r.Channel + "/"
 }

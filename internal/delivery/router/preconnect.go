@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -30,15 +31,19 @@ func (s *session) servePageWithPreconnect(stream httpserver.Stream, request *htt
 		return false
 	}
 	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
-	if _, err := s.router.authorize(query.Get("token"), channel, request.LatestArrival); err != nil {
+	verifiedToken, err := s.router.authorize(query.Get("token"), channel, request.LatestArrival)
+	if err != nil {
 		return false
 	}
+	expected := playlistRequest{
+		Target: frontend.Target{Token: verifiedToken, Channel: channel}, query: query, isTLS: isClientOnTLS(request, config.IsBehindTLSProxy),
+	}
 	key := edgeSetKey{channel, query.Get("location")}
-	s.assignment = assignment{key, s.router.selectEdges(key.channel, key.location), request.LatestArrival.Add(assignmentLifetime)}
+	s.assignment = assignment{key, s.router.selectPathways(&expected), request.LatestArrival.Add(assignmentLifetime)}
 	if len(s.assignment.edges) == 0 {
 		return false
 	}
-	edgeURL := selectEdgeURL(s.assignment.edges[0], isClientOnTLS(request, config.IsBehindTLSProxy))
+	edgeURL := selectEdgeURL(s.assignment.edges[0], expected.isTLS)
 	// A request without credentials, as the player's are, uses only a connection that was opened with crossorigin.
 	link := httpserver.Field{Name: "Link", Value: "<" + edgeURL + ">; rel=preconnect; crossorigin"}
 	httpserver.Endpoint(func(request *httpserver.Request, respond func(*httpserver.Response)) {

@@ -13,8 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/cdn"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
@@ -52,6 +54,9 @@ type Config struct {
 	HasChannel func(ctx context.Context, channel string) (bool, error)
 	// GetEndTime returns when a channel's last broadcast stopped being listed, or the zero time if none is known.
 	GetEndTime func(channel string) time.Time
+	// CDNs are the pathways besides the edges. GetPathwayWeights is needed only with them, and must not block.
+	CDNs              []cdn.Pathway
+	GetPathwayWeights func() metadata.PathwayWeights
 	// SteeringTTL is the time after which a player reloads its steering manifest. With 0 there is no content steering.
 	SteeringTTL time.Duration
 	// TokenKeys, if set, makes private channels require a playback token, which the edges' URLs then carry.
@@ -82,6 +87,7 @@ type Router struct {
 	playerReports sync.Map
 
 	selector *selector
+	divider  pathwayDivider
 
 	// mutex guards playlists.
 	mutex     sync.Mutex
@@ -99,6 +105,7 @@ func New(config Config) (router *Router, err error) {
 		lookupSemaphore: make(chan struct{}, maxLookupCount),
 	}
 	router.selector = newSelector(&router.config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	router.divider.random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	router.RefreshEdges()
 	router.Server, err = httpserver.NewServer(httpserver.DefaultKind(), httpserver.Options{
 		NewHandler: func(worker httpserver.Worker) httpserver.Handler {
@@ -108,6 +115,7 @@ func New(config Config) (router *Router, err error) {
 		Socket:      httpserver.SocketOptions{UnsentLimit: unsentLimit},
 		Logger:      config.Logger,
 		Registerer:  config.Registerer,
+		IdleTimeout: 5 * time.Minute, // A feed keeps its connection between swipes.
 		// A router holds no request with a deadline.
 		TickInterval:       10 * httpserver.TickInterval,
 		HandshakeWaitLimit: config.handshakeWaitLimit,

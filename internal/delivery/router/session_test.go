@@ -45,7 +45,7 @@ func startRouter(t *testing.T, config Config) func(method, target string) testRe
 		body, err := io.ReadAll(response.Body)
 		require.NoError(t, err)
 		assert.Equal(t, "*", response.Header.Get("Access-Control-Allow-Origin"))
-		assert.Equal(t, method != http.MethodOptions, response.Header.Get("Cache-Control") == "no-store")
+		assert.Equal(t, method != http.MethodOptions, strings.Contains(response.Header.Get("Cache-Control"), "no-store"))
 		assert.Equal(t, response.StatusCode == http.StatusOK && !strings.Contains(target, hls.SteeringName), response.Uncompressed)
 		return testResponse{response.StatusCode, response.Header.Get("Retry-After"), string(body)}
 	}

@@ -17,18 +17,20 @@ import (
 	"vaselka/internal/transport/httpserver"
 )
 
-// A pathway's ID is its edge's name. A router keeps no state per viewer, so a steering URI names the viewer's edges.
+// A pathway's ID is the name of its node. A router keeps no state per viewer, so a steering URI names the viewer's edges.
 const (
 	// listedParameter names each edge of the viewer's multivariant playlist.
 	listedParameter = "listed"
 	// edgeParameter names each edge of its previous manifest.
 	edgeParameter = "edge"
+	// weightsParameter is Router.hashWeights as of the viewer's last draw.
+	weightsParameter = "weights"
 	// pathwayCount is a primary and a backup.
 	pathwayCount = 2
 )
 
 var steeringHead = httpserver.NewHead(http.StatusOK, []httpserver.Field{
-	frontend.AllowOriginField, frontend.NoStoreField, {Name: "Content-Type", Value: "application/json"},
+	frontend.AllowOriginField, frontend.PrivateField, {Name: "Content-Type", Value: "application/json"},
 })
 
 // shouldSteer leaves browsers out unless the query decides. Shaka and video.js change to a redundant variant at once,
@@ -41,21 +43,38 @@ func shouldSteer(query url.Values, userAgent string) bool {
 	return !strings.HasPrefix(userAgent, "Mozilla/")
 }
 
+// steeringState is what a steering URI carries besides the viewer's pathways.
+type steeringState struct {
+	isUsed, isLongHold   bool
+	location, weightHash string
+	streamID             media.StreamID
+}
+
+func (r *Router) describeSteering(request *playlistRequest, streamID media.StreamID) steeringState {
+	return steeringState{true, request.query.Get(holdParameter) == "long", request.query.Get("location"), r.hashWeights(), streamID}
+}
+
 // addSteering makes each edge of playlist a pathway.
-func addSteering(playlist *hls.MultivariantPlaylist, edges []topology.Node, location string, streamID media.StreamID) {
+func addSteering(playlist *hls.MultivariantPlaylist, edges []topology.Node, state steeringState) {
 	for index := range playlist.Variants {
 		playlist.Variants[index].PathwayID = edges[index*len(edges)/len(playlist.Variants)].Name
 	}
-	playlist.SteeringURI = formatSteeringURI(listNames(edges), nil, location, streamID)
+	playlist.SteeringURI = formatSteeringURI(listNames(edges), nil, state)
 }
 
-func formatSteeringURI(listedNames, edgeNames []string, location string, streamID media.StreamID) string {
+func formatSteeringURI(listedNames, edgeNames []string, state steeringState) string {
 	query := url.Values{listedParameter: listedNames, edgeParameter: edgeNames}
-	if location != "" {
-		query.Set("location", location)
+	if state.location != "" {
+		query.Set("location", state.location)
 	}
-	if streamID != 0 {
-		query.Set(hls.StreamParameter, strconv.FormatUint(uint64(streamID), 10))
+	if state.streamID != 0 {
+		query.Set(hls.StreamParameter, strconv.FormatUint(uint64(state.streamID), 10))
+	}
+	if state.weightHash != "" {
+		query.Set(weightsParameter, state.weightHash)
+	}
+	if state.isLongHold {
+		query.Set(holdParameter, "long")
 	}
 	return hls.SteeringName + "?" + query.Encode()
 }
@@ -70,7 +89,7 @@ func listNames(edges []topology.Node) []string {
 
 // buildSteeringManifest keeps the viewer on its current edge if that is usable, and replaces those that are not.
 func (r *Router) buildSteeringManifest(request playlistRequest, ladder media.Ladder, streamID media.StreamID) *httpserver.Response {
-	query, location := request.query, request.query.Get("location")
+	query := request.query
 	listedNames := query[listedParameter]
 	if len(listedNames) == 0 {
 		return frontend.NewError(http.StatusBadRequest, "the query lacks "+listedParameter+": use the SERVER-URI of index.m3u8")
@@ -85,25 +104,30 @@ func (r *Router) buildSteeringManifest(request playlistRequest, ladder media.Lad
 	}
 	// Some players quote the pathway.
 	previousNames = append([]string{strings.Trim(query.Get("_HLS_pathway"), `"`)}, previousNames...)
-	edges := r.selector.renewEdges(time.Now(), request.Channel, r.resolveLocation(location), previousNames)
+	state := r.describeSteering(&request, streamID)
+	edges := r.renewPathways(&request, previousNames, query.Get(weightsParameter) == state.weightHash)
 	if len(edges) == 0 {
 		return noEdgeResponse
 	}
 	manifest := hls.SteeringManifest{
 		Version: 1, TTLSeconds: int(math.Ceil(r.config.SteeringTTL.Seconds())), PathwayPriority: listNames(edges),
-		ReloadURI: formatSteeringURI(listedNames, listNames(edges), location, streamID),
+		ReloadURI: formatSteeringURI(listedNames, listNames(edges), state),
 	}
 	for _, edge := range edges {
 		if slices.Contains(listedNames, edge.Name) {
 			continue
 		}
+		location, err := r.locateChannel(&request, edge)
+		if err != nil {
+			return frontend.NewAuthorizationError(err)
+		}
 		clone := hls.PathwayClone{ID: edge.Name, BaseID: listedNames[0]}
 		clone.URIReplacement.VariantURIs = map[string]string{}
-		if baseURL, err := url.Parse(request.formatBaseURL(edge)); err == nil {
+		if baseURL, err := url.Parse(location.directoryURL); err == nil {
 			clone.URIReplacement.Host = baseURL.Hostname()
 		}
-		for _, variant := range hls.BuildMultivariantPlaylist(ladder, request.formatBaseURL(edge)).Variants {
-			clone.URIReplacement.VariantURIs[variant.Rung.Name] = variant.URI + hls.FormatStreamQuery(streamID)
+		for _, variant := range hls.BuildMultivariantPlaylist(ladder, location.directoryURL).Variants {
+			clone.URIReplacement.VariantURIs[variant.Rung.Name] = variant.URI + location.formatQuery(hls.FormatStreamQuery(streamID))
 		}
 		manifest.PathwayClones = append(manifest.PathwayClones, clone)
 	}
