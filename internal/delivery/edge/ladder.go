@@ -45,8 +45,8 @@ func measureLadder(window fanout.Window) admission.Ladder {
 
 // selectCeilingKbps returns a declared bitrate between a viewer's highest rung and the next, or 0 if it may play all.
 // That suits players that compare it with BANDWIDTH, and those that use AVERAGE-BANDWIDTH.
-func (s *snapshot) selectCeilingKbps(fairBitrate, rank float64) int {
-	if index := s.ladder.SelectCeiling(fairBitrate, rank); index < len(s.ladder)-1 {
+func (s *snapshot) selectCeilingKbps(fairBitrate float64, viewer admission.Entitlement) int {
+	if index := s.ladder.SelectCeiling(fairBitrate, viewer); index < len(s.ladder)-1 {
 		declared := s.Window.Last().Ladder
 		return (declared[index].Bitrate + declared[index+1].Bitrate) / 2000
 	}

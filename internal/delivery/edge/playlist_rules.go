@@ -49,7 +49,7 @@ func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
 	}
 	key := playlistKey{rung: w.resource.Rung, variant: w.variant, streamID: w.streamID}
 	if w.resource.Kind == hls.ResourcePlaylist {
-		key.ceilingKbps = current.selectCeilingKbps(w.list.shard.admission.FairBitrate(), w.rank)
+		key.ceilingKbps = current.selectCeilingKbps(w.list.shard.admission.FairBitrate(), w.entitlement)
 	}
 	w.stream.Respond(w.guardPlaylist(set.useSource(key).newest), httpserver.PriorityHigh)
 	return outcomeServed

@@ -114,7 +114,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		s.connection.ShortenIdleTimeout()
 	}
 	now := request.LatestArrival
-	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range, viewer: &s.viewer, rank: s.viewer.Rank}
+	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range, viewer: &s.viewer, entitlement: s.viewer.Entitlement}
 	// Varnish ends a streamed response as if it were complete when its fetch fails.
 	pending.isHead, pending.needsLength = request.Method == http.MethodHead, request.IsHTTP10 || shared != nil
 	isMedia := !pending.isPlaylist() && !pending.isHead

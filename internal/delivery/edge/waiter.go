@@ -36,8 +36,8 @@ type waiter struct {
 	target  media.Position
 	variant playlistVariant
 	viewer  *admission.Viewer
-	// rank is a copy of viewer.Rank, which saves a cache miss in each burst.
-	rank float64
+	// entitlement is a copy of the viewer's, which saves a cache miss in each burst.
+	entitlement admission.Entitlement
 
 	grant requestGrant
 	// refusal is nil unless the connection must be admitted again when the media is ready.

@@ -53,6 +53,7 @@ type Loop struct {
 	latestArrival   time.Time
 	eventTime       time.Time
 	spareDuration   time.Duration
+	setupDuration   time.Duration
 	// hasFrequentEvents reports that events were less than the coalescing delay apart when the loop was last idle.
 	hasFrequentEvents bool
 
@@ -110,9 +111,20 @@ func (l *Loop) Now() time.Time { return l.now }
 // deadline that counts from it includes the time for which the loop was busy or the process was paused.
 func (l *Loop) EarliestArrival() time.Time { return l.earliestArrival }
 
-// SpareDuration returns the total time that open connections have left unused: the time spent waiting for events,
-// and on accepts and TLS handshakes between bursts. It excludes the time spent waiting for a core.
+// SpareDuration returns the total time spent waiting for events. It excludes the time spent waiting for a core.
 func (l *Loop) SpareDuration() time.Duration { return l.spareDuration }
+
+// SetupDuration returns the total time that the loop has spent on opening and closing connections.
+func (l *Loop) SetupDuration() time.Duration { return l.setupDuration }
+
+// PostSetup is Post for a task that counts towards SetupDuration.
+func (l *Loop) PostSetup(task func()) bool {
+	return l.Post(func() {
+		start := time.Now()
+		task()
+		l.chargeSetup(time.Since(start))
+	})
+}
 
 // Post runs task on the loop, after the tasks posted earlier. It returns false if the loop has been stopped.
 // Callers bound the number of tasks that they have outstanding.

@@ -47,6 +47,9 @@ func startLoop(t *testing.T) *Loop {
 	loop, err := New()
 	require.NoError(t, err)
 	loop.SetHandshakeWaitLimit(time.Hour) // A stall of the test process must not reset a handshake.
+	pool := NewHandshakePool(2, func() {})
+	t.Cleanup(pool.Close)
+	loop.SetHandshakePool(pool)
 	result := make(chan error)
 	go func() { result <- loop.Run() }()
 	t.Cleanup(func() {
@@ -183,4 +186,31 @@ func TestTimersFireInDeadlineOrder(t *testing.T) {
 		return nil
 	})
 	require.Equal(t, []string{"first", "postponed"}, []string{<-fired, <-fired})
+}
+
+func TestLoopServesAndClosesConnectionsWhileAHandshakeIsComputed(t *testing.T) {
+	server := httptest.NewTLSServer(nil)
+	server.Close()
+	started, finished := make(chan struct{}), make(chan struct{})
+	defer close(finished)
+	config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		close(started)
+		<-finished
+		return &server.TLS.Certificates[0], nil
+	}}
+	loop, listener, handler := startLoop(t), listen(t), newRecordingHandler()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	adoptNext(t, loop, listener, config, handler)
+	go func() { _ = tls.Client(client, &tls.Config{ServerName: "example.com"}).Handshake() }()
+	<-started
+	require.NoError(t, client.(*net.TCPConn).SetLinger(0))
+	require.NoError(t, client.Close())
+	loop.Stop()
+	select {
+	case err := <-handler.closed:
+		require.Error(t, err)
+	case <-time.After(time.Minute):
+		require.Fail(t, "the loop waits for the handshake")
+	}
 }

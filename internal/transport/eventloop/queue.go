@@ -26,6 +26,13 @@ func (q *queue[T]) peek() T { return q.items[q.head] }
 
 func (q *queue[T]) at(index int) T { return q.items[(q.head+index)&(len(q.items)-1)] }
 
+func (q *queue[T]) popNewest() (item T) {
+	q.length--
+	newest := &q.items[(q.head+q.length)&(len(q.items)-1)]
+	item, *newest = *newest, item
+	return item
+}
+
 func (q *queue[T]) pop() T {
 	var zero T
 	item := q.items[q.head]

@@ -20,6 +20,10 @@ const (
 	DefaultBudget = 400 * time.Millisecond
 	// workSlice is the longest run of tasks between two polls, and so between two runs of the timers.
 	workSlice = time.Millisecond
+	// A loop that is behind throttles new connections once it has spent maxSetupCredit on them, which covers the viewers
+	// of a lost zone and delays media by less than a player's buffer. The credit grows by 1/setupRefillDivisor of the time.
+	maxSetupCredit     = 400 * time.Millisecond
+	setupRefillDivisor = 32
 )
 
 type workClass int
@@ -32,17 +36,17 @@ const (
 	classEvent
 	// classBurst is the scheduled writes, and then the input that they caused.
 	classBurst
+	// classHandshake is the start of TLS handshakes, whose computation a HandshakePool takes over.
 	classHandshake
-	// classThrottled is the accepts and their first input, while the loop is behind with its open connections.
+	// classThrottled is the accepts and their first input, while the loop is behind and has no setup credit.
 	classThrottled
 	// classClose is the release of closed connections, each of which costs as much as several requests.
 	classClose
 	classCount
 )
 
-// classWeights gives handshakes an eighth of the time during a burst, and accepts half.
 var classWeights = [classCount]time.Duration{
-	classDue: 35, classAccept: 7, classEvent: 7, classBurst: 7, classHandshake: 1, classThrottled: 1, classClose: 1,
+	classDue: 35, classAccept: 7, classEvent: 7, classBurst: 7, classHandshake: 7, classThrottled: 1, classClose: 1,
 }
 
 // queuedConn is a connection with the time from which its work has been waiting.
@@ -63,8 +67,14 @@ type scheduler struct {
 
 	budget             time.Duration
 	handshakeWaitLimit time.Duration
+	handshakePool      *HandshakePool
+	runningStepCount   int
 	pacer              *Pacer
 	isAheadOfQueue     bool
+	// isSetupTask is set by a task that opens or closes a connection.
+	isSetupTask bool
+	// setupDebtEnd is the time at which the setup credit is full again.
+	setupDebtEnd time.Time
 	// virtualTimes holds each class's running time divided by its weight. virtualNow is that of the running class.
 	virtualTimes [classCount]time.Duration
 	virtualNow   time.Duration
@@ -94,11 +104,6 @@ func (l *Loop) CanAddMedia() bool {
 	return !l.isLinkBusy() && inputDelay <= DefaultBudget*3/4
 }
 
-// HandshakeBacklog returns the wait of the oldest TLS handshake, as a share of the wait after which it is reset.
-func (l *Loop) HandshakeBacklog() float64 {
-	return min(l.queueDelay(&l.handshakes).Seconds()/l.handshakeWaitLimit.Seconds(), 1)
-}
-
 func (l *Loop) queueDelay(waiting *queue[queuedConn]) time.Duration {
 	if waiting.len() == 0 {
 		return 0
@@ -114,13 +119,25 @@ func (l *Loop) runTasks() {
 		if runTask == nil {
 			return
 		}
-		l.isAheadOfQueue = class == classDue || l.isLinkBusy()
+		l.isAheadOfQueue, l.isSetupTask = class == classDue || l.isLinkBusy(), false
 		runTask(l)
 		l.isAheadOfQueue = false
 		duration := time.Since(start) - elapsed
-		elapsed += duration
+		if elapsed += duration; l.isSetupTask {
+			l.chargeSetup(duration)
+		}
 		l.chargeClass(class, duration)
 	}
+}
+
+func (l *Loop) chargeSetup(duration time.Duration) {
+	l.setupDuration += duration
+	debt := max(l.setupDebtEnd.Sub(l.now), 0) + duration*setupRefillDivisor
+	l.setupDebtEnd = l.now.Add(min(debt, (maxSetupCredit+workSlice)*setupRefillDivisor))
+}
+
+func (l *Loop) hasSetupCredit() bool {
+	return l.setupDebtEnd.Sub(l.now) < maxSetupCredit*setupRefillDivisor
 }
 
 func (l *Loop) chargeClass(class workClass, duration time.Duration) {
@@ -129,9 +146,6 @@ func (l *Loop) chargeClass(class workClass, duration time.Duration) {
 	if class != classDue || l.dueAnswerAge() == 0 {
 		// A longer task has most likely included a stall of the process.
 		l.virtualTimes[class] = l.virtualNow + min(duration, workSlice)/classWeights[class]
-	}
-	if (class == classAccept || class == classHandshake) && l.scheduledWrites.len()+l.deferredReads.len() == 0 {
-		l.spareDuration += duration
 	}
 }
 
@@ -144,7 +158,7 @@ func (l *Loop) selectTask() (selected workClass, task func(*Loop)) {
 	}
 	selected, task = classDue, l.selectDueTask()
 	acceptClass, firstEventClass := classAccept, classEvent
-	if l.isBehind() {
+	if l.isBehind() && !l.hasSetupCredit() {
 		acceptClass, firstEventClass = classThrottled, classThrottled
 	}
 	consider(firstEventClass, l.firstEvents.len() > 0, (*Loop).runFirstEvent)
@@ -152,7 +166,7 @@ func (l *Loop) selectTask() (selected workClass, task func(*Loop)) {
 	consider(classEvent, l.events.len() > 0, (*Loop).runEvent)
 	consider(classBurst, l.scheduledWrites.len() > 0 && l.pacer.calculateDelay(l.now) == 0, (*Loop).runScheduledWrite)
 	consider(classBurst, l.deferredReads.len() > 0, (*Loop).runDeferredRead)
-	consider(classHandshake, l.handshakes.len() > 0, (*Loop).runHandshake)
+	consider(classHandshake, l.isHandshakeReady(), (*Loop).runHandshake)
 	consider(classClose, l.closedConns.len() > 0, (*Loop).runClose)
 	return selected, task
 }

@@ -38,43 +38,6 @@ func TestEventThatADeferredReadHasServedDoesNotAgeLaterInput(t *testing.T) {
 	require.False(t, loop.EarliestArrival().Before(secondPollStart))
 }
 
-// busyHandler always has more to write.
-type busyHandler struct {
-	*recordingHandler
-	writeCount int
-}
-
-func (h *busyHandler) HandleWritable() {
-	h.writeCount++
-	h.conn.ScheduleWrite()
-}
-
-func TestHandshakesGetAnEighthOfABurst(t *testing.T) {
-	loop := newManualLoop(t)
-	busy := &busyHandler{recordingHandler: newRecordingHandler()}
-	busy.onOpen = (*Conn).ScheduleWrite
-	adoptSocketPair(t, loop, time.Now(), nil, busy)
-	loop.runFirstEvent()
-	const handshakeCount = 10
-	var writeCounts []int
-	for range handshakeCount {
-		loop.handshakes.push(queuedConn{})
-	}
-	// Each task is charged one slice, so that the result does not depend on the machine.
-	for loop.handshakes.len() > 0 {
-		class, runTask := loop.selectTask()
-		if loop.chargeClass(class, workSlice); class != classHandshake {
-			runTask(loop)
-			continue
-		}
-		loop.handshakes.pop()
-		writeCounts, busy.writeCount = append(writeCounts, busy.writeCount), 0
-	}
-	for _, writeCount := range writeCounts[1:] {
-		require.InDelta(t, 7, writeCount, 1)
-	}
-}
-
 func TestCrowdOfNewConnectionsGetsAnEighthOfALateBurst(t *testing.T) {
 	loop := newManualLoop(t)
 	crowdArrival := loop.Now().Add(-time.Second)
@@ -82,14 +45,32 @@ func TestCrowdOfNewConnectionsGetsAnEighthOfALateBurst(t *testing.T) {
 	defer func() { loop.listeners = nil }()
 	loop.firstEvents.push(queuedConn{start: crowdArrival})
 	loop.scheduledWrites.push(queuedConn{start: loop.Now().Add(-DefaultBudget / 2)})
-	writeCount := 0
-	for range 800 {
-		class, _ := loop.selectTask()
-		if loop.chargeClass(class, workSlice); class == classBurst {
-			writeCount++
+	// Each task is charged one slice, so that the result does not depend on the machine.
+	countWrites := func(taskCount int) (writeCount int) {
+		for range taskCount {
+			class, _ := loop.selectTask()
+			if loop.chargeClass(class, workSlice); class == classBurst {
+				writeCount++
+			} else {
+				loop.chargeSetup(workSlice)
+			}
 		}
+		return writeCount
 	}
-	require.InDelta(t, 700, writeCount, 2)
+	require.InDelta(t, 200, countWrites(600), 2, "the viewers of a lost zone use the setup credit")
+	require.InDelta(t, 700, countWrites(800), 2)
+}
+
+func TestLongQueueStartsItsNewestHandshake(t *testing.T) {
+	for waitTime, expectedIndex := range map[time.Duration]int{maxHandshakeWait / 2: 1, maxHandshakeWait: 0} {
+		loop := newManualLoop(t)
+		oldest, _ := adoptSocketPair(t, loop, loop.Now().Add(-waitTime), new(tls.Config), newRecordingHandler())
+		newest, _ := adoptSocketPair(t, loop, loop.Now(), new(tls.Config), newRecordingHandler())
+		loop.runFirstEvent()
+		loop.runFirstEvent()
+		loop.runHandshake()
+		require.Same(t, []*Conn{oldest, newest}[expectedIndex], loop.handshakes.peek().conn)
+	}
 }
 
 func TestHandshakeThatWaitedTooLongIsReset(t *testing.T) {

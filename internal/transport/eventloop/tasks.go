@@ -2,16 +2,8 @@ package eventloop
 
 import (
 	"container/heap"
-	"errors"
 	"time"
 )
-
-// maxHandshakeWait lets a client learn within 1 s that the server has no time for it. A reset costs far less than a
-// handshake, so it also bounds the queue.
-const maxHandshakeWait = 600 * time.Millisecond
-
-// ErrHandshakeBacklog is passed to HandleClose for a connection that was reset after maxHandshakeWait.
-var ErrHandshakeBacklog = errors.New("too many TLS handshakes are waiting")
 
 // ScheduleWrite requests a call of HandleWritable, after those of the connections scheduled earlier. Output that
 // is produced in the meantime can then leave in one write.
@@ -69,7 +61,10 @@ func (l *Loop) runScheduledWrite() {
 	}
 }
 
-func (l *Loop) runFirstEvent() { l.firstEvents.pop().conn.handleEvent() }
+func (l *Loop) runFirstEvent() {
+	l.isSetupTask = true
+	l.firstEvents.pop().conn.handleEvent()
+}
 
 func (l *Loop) runEvent() { popPrefetching(&l.events).conn.handleEvent() }
 
@@ -109,6 +104,7 @@ func (l *Loop) runDeferredRead() {
 }
 
 func (l *Loop) runAccepts() {
+	l.isSetupTask = true
 	for _, listener := range l.listeners {
 		if listener.isReady() {
 			listener.acceptNext()
@@ -116,15 +112,10 @@ func (l *Loop) runAccepts() {
 	}
 }
 
-func (l *Loop) runHandshake() {
-	next := l.handshakes.pop()
-	if next.conn.tls.isServer && l.now.Sub(next.start) > l.handshakeWaitLimit {
-		next.conn.reset(ErrHandshakeBacklog)
-	}
-	next.conn.advanceHandshake()
+func (l *Loop) runClose() {
+	l.isSetupTask = true
+	l.closedConns.pop().release()
 }
-
-func (l *Loop) runClose() { l.closedConns.pop().release() }
 
 // answerHeap orders scheduled answers by the arrival of their requests. An answer that has been written stays in it
 // until it is due or the burst ends.

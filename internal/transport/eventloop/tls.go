@@ -3,7 +3,6 @@ package eventloop
 import (
 	"crypto/tls"
 	"errors"
-	"iter"
 	"net"
 	"os"
 	"slices"
@@ -21,24 +20,32 @@ var errKeyUpdateFlood = errors.New("TLS peer requests key updates but does not r
 // tlsSession adapts crypto/tls, which expects a blocking net.Conn, to the loop. It is that net.Conn. It ends with the
 // handshake if a tlsrecord.Layer takes over.
 //
-// A handshake cannot be resumed after an error, so it runs as a coroutine that yields when it lacks input. After
-// the handshake, crypto/tls treats a timeout as resumable, and a read without input returns one.
+// During the handshake, a read without input yields. Afterwards it returns a timeout, which crypto/tls treats as resumable.
 type tlsSession struct {
 	// Conn is nil: crypto/tls calls only the methods that are defined below.
 	net.Conn
-	owner  *Conn
-	stream *tlsrecord.Handshake
-	// input is ciphertext in the loop's buffer that stream has not read yet.
-	input []byte
-
+	owner    *Conn
 	isServer bool
 	// hasAnswered means that the peer has received handshake messages from this side.
-	hasAnswered    bool
-	isScheduled    bool
-	resume         func() (struct{}, bool)
-	stop           func()
-	yield          func(struct{}) bool
-	handshakeError error
+	hasAnswered bool
+	// isScheduled means that a step of the handshake waits or runs, and isStarted that it has a coroutine.
+	isScheduled, isStarted bool
+	// thread is nil if the loop computes the handshake itself.
+	thread *handshakeThread
+
+	// The remaining members belong to that thread while a step runs.
+	stream *tlsrecord.Handshake
+	// input is ciphertext that stream has not read yet, and output what the step has written.
+	input, output []byte
+	resume        func() (struct{}, bool)
+	stop          func()
+	yield         func(struct{}) bool
+	needsInput    bool
+	// These are the result of the handshake.
+	handshakeError     error
+	negotiatedProtocol string
+	cipherSuite        uint16
+	records            *tlsrecord.Layer
 }
 
 func newTLSServer(owner *Conn, config *tls.Config) *tlsSession {
@@ -61,7 +68,7 @@ func (c *Conn) CipherSuite() uint16 { return c.cipherSuite }
 
 func (s *tlsSession) Read(buffer []byte) (int, error) {
 	for s.yield != nil && len(s.input) == 0 {
-		if s.input = s.owner.readCiphertext(); len(s.input) == 0 && !s.yield(struct{}{}) {
+		if !s.yield(struct{}{}) {
 			return 0, net.ErrClosed
 		}
 	}
@@ -73,10 +80,13 @@ func (s *tlsSession) Read(buffer []byte) (int, error) {
 	return size, nil
 }
 
-// Write collects records, so that flushRecords sends them with one system call.
+// Write collects records, so that they leave with one system call.
 func (s *tlsSession) Write(record []byte) (int, error) {
-	loop := s.owner.loop
-	loop.encryptedOutput = append(loop.encryptedOutput, record...)
+	output := &s.output
+	if s.yield == nil {
+		output = &s.owner.loop.encryptedOutput
+	}
+	*output = append(*output, record...)
 	return len(record), nil
 }
 
@@ -85,14 +95,6 @@ func (s *tlsSession) SetWriteDeadline(time.Time) error { return nil }
 
 // RemoteAddr is the session cache key of a client that has no server name.
 func (s *tlsSession) RemoteAddr() net.Addr { return &net.TCPAddr{} }
-
-func (s *tlsSession) stopHandshake() {
-	if s.stop != nil {
-		s.stop()
-		s.resume, s.stop, s.yield = nil, nil, nil
-		s.owner.flushRecords()
-	}
-}
 
 // openRecords appends the plaintext of ciphertext to output. crypto/tls keeps an incomplete record.
 func (s *tlsSession) openRecords(output, ciphertext []byte) (extended []byte, err error) {
@@ -109,56 +111,4 @@ func (s *tlsSession) openRecords(output, ciphertext []byte) (extended []byte, er
 		return output, nil
 	}
 	return output, err
-}
-
-func (c *Conn) scheduleHandshake() {
-	if c.tls.isServer && c.tls.hasAnswered {
-		// The expensive step is done, and the client's first request is already waiting behind its last message.
-		c.advanceHandshake()
-		return
-	}
-	c.tls.isScheduled = true
-	c.updateInterest()
-	c.loop.handshakes.push(queuedConn{c, c.inputStart})
-}
-
-func (c *Conn) advanceHandshake() {
-	session := c.tls
-	if c.state == stateClosed {
-		return
-	}
-	if session.resume == nil {
-		session.resume, session.stop = iter.Pull(func(yield func(struct{}) bool) {
-			session.yield = yield
-			session.handshakeError = session.stream.Handshake()
-		})
-	}
-	_, isWaiting := session.resume()
-	session.isScheduled = false
-	session.hasAnswered = session.hasAnswered || len(c.loop.encryptedOutput) > 0
-	c.flushRecords()
-	if isWaiting {
-		c.updateInterest()
-		return
-	}
-	session.stopHandshake()
-	if session.handshakeError != nil {
-		c.fail(session.handshakeError)
-	}
-	if c.state != stateClosed {
-		c.finishHandshake()
-	}
-}
-
-func (c *Conn) finishHandshake() {
-	session := c.tls
-	state := session.stream.ConnectionState()
-	c.negotiatedProtocol, c.cipherSuite = state.NegotiatedProtocol, state.CipherSuite
-	if c.records = session.stream.TakeOver(); c.records != nil {
-		c.tls = nil
-	}
-	c.open()
-	// The handshake may have read application records along with its last message, and left others unread.
-	c.deliverCiphertext(session.input)
-	c.read()
 }

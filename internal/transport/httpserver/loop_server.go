@@ -24,6 +24,7 @@ type LoopServer struct {
 	workers         []*loopWorker
 	metrics         *metrics
 	pacer           eventloop.Pacer
+	handshakePool   *eventloop.HandshakePool
 	connectionLimit int
 	running         sync.WaitGroup
 	// acceptContext ends when the server drains or closes.
@@ -36,10 +37,17 @@ func NewLoopServer(options Options) (*LoopServer, error) {
 	options = options.applyDefaults()
 	s := &LoopServer{options: options, metrics: newMetrics(options.Registerer), connectionLimit: ReadConnectionLimit()}
 	s.acceptContext, s.stopAccepting = context.WithCancel(context.Background())
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), options.WorkerCount+spareProcessorCount))
+	// One worker can do its part of the handshakes of two threads.
+	handshakeThreadCount := min(max(options.WorkerCount, 2), CoreCount)
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), options.WorkerCount+handshakeThreadCount+spareProcessorCount))
 	if err := requestShortTimeSlices(); err != nil {
 		options.Logger.Warn("cannot request short time slices", "error", err)
 	}
+	s.handshakePool = eventloop.NewHandshakePool(handshakeThreadCount, func() {
+		if err := lowerThreadPriority(); err != nil {
+			options.Logger.Warn("cannot lower the priority of a thread for TLS handshakes", "error", err)
+		}
+	})
 	for range options.WorkerCount {
 		loop, err := eventloop.New()
 		if err != nil {
@@ -122,7 +130,7 @@ func (s *LoopServer) assignSocket(socket eventloop.Socket, tlsConfig *tls.Config
 		worker.Post(worker.evictConnection)
 	}
 	worker.connectionCount.Add(1)
-	return worker.Post(func() { worker.adopt(socket, tlsConfig) })
+	return worker.loop.PostSetup(func() { worker.adopt(socket, tlsConfig) })
 }
 
 func (s *LoopServer) connectionCount() int {
@@ -154,6 +162,7 @@ func (s *LoopServer) Close() {
 		worker.loop.Stop()
 	}
 	s.running.Wait()
+	s.handshakePool.Close()
 }
 
 // ReadConnectionLimit returns the number of connections that the process can hold while it keeps file descriptors

@@ -52,6 +52,7 @@ func newLoopWorker(loop *eventloop.Loop, server *LoopServer) *loopWorker {
 		frames: http2frame.NewCodec(http2frame.InitialMaxFrameSize),
 	}
 	loop.SetPacer(w.pacer)
+	loop.SetHandshakePool(server.handshakePool)
 	loop.SetReadSize(turnInputSize)
 	loop.SetHandshakeWaitLimit(w.options.HandshakeWaitLimit)
 	w.fields.request = &w.request

@@ -12,6 +12,18 @@ import (
 // timeSlice replaces the kernel's default of about 3 ms.
 const timeSlice = 500 * time.Microsecond
 
+// handshakeNiceIncrement gives a thread for handshakes a quarter of a core that it shares with a busy worker.
+const handshakeNiceIncrement = 5
+
+// lowerThreadPriority applies handshakeNiceIncrement to the calling thread.
+func lowerThreadPriority() error {
+	attributes, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return os.NewSyscallError("sched_getattr", err)
+	}
+	return os.NewSyscallError("setpriority", unix.Setpriority(unix.PRIO_PROCESS, 0, int(attributes.Nice)+handshakeNiceIncrement))
+}
+
 // requestShortTimeSlices makes the kernel run the process's threads sooner and for less time on a busy machine. Their
 // share of the CPU is unchanged, so this needs no privilege. Linux ignores it before version 6.12.
 func requestShortTimeSlices() error {

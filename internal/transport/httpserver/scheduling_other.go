@@ -3,3 +3,5 @@
 package httpserver
 
 func requestShortTimeSlices() error { return nil }
+
+func lowerThreadPriority() error { return nil }

@@ -45,13 +45,12 @@ type SocketState struct {
 type Usage struct {
 	// SentSize is the number of bytes written, before TLS.
 	SentSize int64
-	// SpareDuration is the time that open connections have left unused. net/http does not know it.
-	SpareDuration        time.Duration
-	IsSpareDurationKnown bool
+	// SpareDuration is the time spent waiting for work, and SetupDuration that spent on opening and closing connections.
+	// net/http knows neither.
+	SpareDuration, SetupDuration time.Duration
+	IsSpareDurationKnown         bool
 	// IsOverloaded reports that the oldest task has waited for longer than a part lasts.
 	IsOverloaded bool
-	// HandshakeBacklog is 0 if no TLS handshake waits, and 1 if the oldest is about to be reset.
-	HandshakeBacklog float64
 }
 
 // Link describes the network that all of a server's clients share.
@@ -77,8 +76,8 @@ func (c *connection) ReadPeerAddress() netip.Addr {
 
 func (w *loopWorker) Usage() Usage {
 	return Usage{
-		SentSize: w.sentSize, SpareDuration: w.loop.SpareDuration(), IsSpareDurationKnown: true,
-		IsOverloaded: w.isOverloaded, HandshakeBacklog: w.loop.HandshakeBacklog(),
+		SentSize: w.sentSize, SpareDuration: w.loop.SpareDuration(), SetupDuration: w.loop.SetupDuration(),
+		IsSpareDurationKnown: true, IsOverloaded: w.isOverloaded,
 	}
 }
 

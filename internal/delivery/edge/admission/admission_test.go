@@ -74,6 +74,37 @@ func TestCostOfReconnectionsRefusesNoViewerWhoFailsOver(t *testing.T) {
 	})
 }
 
+func TestCrowdTakesNoBitrateFromPlayingViewersAtFirst(t *testing.T) {
+	for name, config := range map[string]Config{"processor": {WorkerCount: 1}, "link": {WorkerCount: 1, LinkBitrate: 2e9}} {
+		t.Run(name, func(t *testing.T) {
+			forEachSeed(t, config, func(t *testing.T, s *simulation) {
+				const playingCount = 240
+				if name == "processor" {
+					s.cpuShare = 0.3
+				}
+				s.join(playingCount, 4*time.Second, PriorityNew)
+				s.run(5 * time.Second)
+				require.Zero(t, s.join(950, 2*time.Second, PriorityNew))
+				for range 15 * time.Second / UpdateInterval {
+					s.step()
+					require.Greater(t, calculateMeanBitrate(s.players[:playingCount]), 0.8*5000e3)
+				}
+				assert.Less(t, calculateMeanBitrate(s.players[playingCount:]), 1800e3)
+				_, deliveredShare := s.run(3 * time.Minute)
+				assert.Greater(t, deliveredShare, 0.99)
+				assert.InEpsilon(t, calculateMeanBitrate(s.players[:playingCount]), calculateMeanBitrate(s.players[playingCount:]), 0.25)
+			})
+		})
+	}
+}
+
+func calculateMeanBitrate(players []*simulatedPlayer) (mean float64) {
+	for _, player := range players {
+		mean += referenceLadder[player.rung] / float64(len(players))
+	}
+	return mean
+}
+
 func TestEgressLimitIsUsedByViewersWithFastLinks(t *testing.T) {
 	forEachSeed(t, Config{WorkerCount: 16, LinkBitrate: 200e6}, func(t *testing.T, s *simulation) {
 		s.join(60, time.Second, PriorityNew)
@@ -206,7 +237,7 @@ func TestCeilingsAverageTheFairBitrate(t *testing.T) {
 	for fairBitrate, expected := range map[float64]float64{0: 300e3, 500e3: 500e3, 2500e3: 2500e3, math.Inf(1): 5000e3} {
 		sum := 0.0
 		for rank := range 1000 {
-			sum += referenceLadder[referenceLadder.SelectCeiling(fairBitrate, float64(rank)/1000)]
+			sum += referenceLadder[referenceLadder.SelectCeiling(fairBitrate, Entitlement{rank: float32(rank) / 1000})]
 		}
 		assert.InEpsilon(t, expected, sum/1000, 0.01)
 	}

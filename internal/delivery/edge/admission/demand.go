@@ -7,25 +7,42 @@ const (
 	typicalMinBitrate = 300e3
 	typicalMaxBitrate = 3e6
 
-	// A fair bitrate is one of levelCount levels, of which 32 make a doubling, from minLevelBitrate to 1 Gbit/s.
-	levelCount      = 512
+	// A fair bitrate is one of levelCount levels, of which 32 make a doubling, from minFairBitrate to 1 Gbit/s.
+	levelCount      = 704
 	levelShift      = 23 - 5
 	minLevelBitrate = 1 << 14
+	minFairBitrate  = minLevelBitrate / heldWeight
+
+	// A viewer keeps a rung that it holds down to 1/heldWeight of the fair bitrate that a step up to it needs. That exceeds
+	// the span of a ladder, so a crowd stays on the lowest rung before any playing viewer steps down.
+	heldWeight = 64
 )
+
+// Entitlement is what distinguishes the ceilings of an edge's viewers.
+type Entitlement struct {
+	// rank is uniform in [0, 1). When the fair bitrate lies between two rungs, the low ranks get the upper one.
+	rank float32
+	// heldBitrate is a decaying maximum of the bitrate that the viewer has played within its fair share.
+	heldBitrate float32
+}
 
 // Ladder holds the measured bitrates of a channel's rungs in bit/s, in ascending order. It is immutable.
 type Ladder []float64
 
 // calculateThreshold returns the fair bitrate above which a viewer may play the rung at index, which is not 0.
 // Viewers' ranks are uniform in [0, 1], so their ceilings average the fair bitrate, and a small change moves few.
-func (l Ladder) calculateThreshold(index int, rank float64) float64 {
-	return l[index-1] + rank*(l[index]-l[index-1])
+func (l Ladder) calculateThreshold(index int, viewer Entitlement) float64 {
+	threshold := l[index-1] + float64(viewer.rank)*(l[index]-l[index-1])
+	if threshold < float64(viewer.heldBitrate) {
+		return threshold / heldWeight
+	}
+	return threshold
 }
 
-// SelectCeiling returns the index of the highest rung that a viewer with the given rank may play.
-func (l Ladder) SelectCeiling(fairBitrate, rank float64) int {
+// SelectCeiling returns the index of the highest rung that a viewer may play.
+func (l Ladder) SelectCeiling(fairBitrate float64, viewer Entitlement) int {
 	index := len(l) - 1
-	for index > 0 && fairBitrate <= l.calculateThreshold(index, rank) {
+	for index > 0 && fairBitrate <= l.calculateThreshold(index, viewer) {
 		index--
 	}
 	return index
@@ -33,12 +50,12 @@ func (l Ladder) SelectCeiling(fairBitrate, rank float64) int {
 
 // convertToLevel rounds down. The bits of a floating-point number are nearly its logarithm.
 func convertToLevel(bitrate float64) int {
-	bits := math.Float32bits(float32(max(bitrate, minLevelBitrate))) - math.Float32bits(minLevelBitrate)
+	bits := math.Float32bits(float32(max(bitrate, minFairBitrate))) - math.Float32bits(minFairBitrate)
 	return min(int(bits>>levelShift), levelCount-1)
 }
 
 func convertToBitrate(level int) float64 {
-	return float64(math.Float32frombits(math.Float32bits(minLevelBitrate) + uint32(level)<<levelShift))
+	return float64(math.Float32frombits(math.Float32bits(minFairBitrate) + uint32(level)<<levelShift))
 }
 
 // demand is the media that a set of viewers takes, in bit/s, as a function of the fair bitrate.
@@ -53,12 +70,12 @@ type demand struct {
 }
 
 // addViewer adds a viewer whom a ceiling can move between the rungs at minIndex and maxIndex.
-func (d *demand) addViewer(ladder Ladder, minIndex, maxIndex int, rank float64) {
+func (d *demand) addViewer(ladder Ladder, minIndex, maxIndex int, viewer Entitlement) {
 	d.viewerCount++
 	d.minBitrate += ladder[minIndex]
 	d.maxBitrate += ladder[maxIndex]
 	for index := minIndex + 1; index <= maxIndex; index++ {
-		d.steps[convertToLevel(ladder.calculateThreshold(index, rank))] += float32(ladder[index] - ladder[index-1])
+		d.steps[convertToLevel(ladder.calculateThreshold(index, viewer))] += float32(ladder[index] - ladder[index-1])
 	}
 }
 

@@ -110,7 +110,7 @@ func (s *simulation) step() {
 	for _, player := range s.players {
 		if (int(s.now/UpdateInterval)+player.phase)%5 == 0 {
 			if player.rung = min(player.rung+2, player.maxRung); !player.ignoresCeiling {
-				player.rung = min(player.rung, referenceLadder.SelectCeiling(player.viewer.worker.FairBitrate(), player.viewer.Rank))
+				player.rung = min(player.rung, referenceLadder.SelectCeiling(player.viewer.worker.FairBitrate(), player.viewer.Entitlement))
 			}
 		}
 		player.viewer.SetRung(referenceLadder, player.rung, s.now)

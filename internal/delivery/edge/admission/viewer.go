@@ -15,6 +15,11 @@ const (
 	reloadTimeout = 3 * time.Second
 	// stepDownTimeout is the time after which a player above its ceiling is taken to ignore it.
 	stepDownTimeout = 3 * time.Second
+	// heldDecay applies per update. It halves a held bitrate in 90 s, so that a lasting overload is shared equally.
+	heldDecay = 0.99846
+	// heldShare of the fair bitrate can be held. The rest covers the noise of the estimates, which would otherwise keep
+	// putting new viewers on the lowest rung.
+	heldShare = 0.8
 )
 
 var typicalLadder = Ladder{typicalMinBitrate, typicalMaxBitrate}
@@ -23,11 +28,10 @@ var typicalLadder = Ladder{typicalMinBitrate, typicalMaxBitrate}
 // play. So requests without a body count for nothing, several connections of one player add up to one viewer, and a
 // client that downloads faster than it can play counts as one.
 type Viewer struct {
-	worker     *Worker
-	connection httpserver.Connection
-	source     *source
-	// Rank is uniform in [0, 1). When the fair bitrate lies between two rungs, the low ranks get the upper one.
-	Rank float64
+	worker      *Worker
+	connection  httpserver.Connection
+	source      *source
+	Entitlement Entitlement
 	// IsChannelStalled points to whether players wait for the channel of the last request for media. It may be nil.
 	IsChannelStalled *bool
 	ladder           Ladder
@@ -57,7 +61,7 @@ type Viewer struct {
 // NewViewer returns the state of a new connection, which must not be copied after its first use.
 func (w *Worker) NewViewer(connection httpserver.Connection, rank float64) Viewer {
 	source := w.controller.sources.findSource(connection.ReadPeerAddress())
-	return Viewer{worker: w, connection: connection, source: source, Rank: rank, ladder: typicalLadder}
+	return Viewer{worker: w, connection: connection, source: source, Entitlement: Entitlement{rank: float32(rank)}, ladder: typicalLadder}
 }
 
 // Admit decides on a playback request. It can refuse a connection's first one, and one for media from a connection
@@ -172,18 +176,20 @@ func (v *Viewer) updateBuffer(previousTime, now time.Duration, isEdgeLate bool) 
 
 // addDemand takes the fair bitrate that was in force since the previous update.
 func (v *Viewer) addDemand(total *demand, fairBitrate float64, now time.Duration) {
-	topIndex, ceiling := len(v.ladder)-1, v.ladder.SelectCeiling(fairBitrate, v.Rank)
+	topIndex, ceiling := len(v.ladder)-1, v.ladder.SelectCeiling(fairBitrate, v.Entitlement)
 	if ceiling < topIndex && v.rungIndex >= ceiling {
 		v.limitedAt = now
 	}
 	if v.rungIndex <= ceiling {
 		v.compliantAt = now
 	}
+	held := &v.Entitlement.heldBitrate
+	*held = max(*held*heldDecay, float32(min(v.ladder[v.rungIndex], heldShare*fairBitrate)))
 	minIndex, maxIndex := v.rungIndex, v.rungIndex
 	if now-v.compliantAt < stepDownTimeout {
 		if minIndex = 0; now-v.limitedAt < PlayerTimeout {
 			maxIndex = topIndex
 		}
 	}
-	total.addViewer(v.ladder, minIndex, maxIndex, v.Rank)
+	total.addViewer(v.ladder, minIndex, maxIndex, v.Entitlement)
 }

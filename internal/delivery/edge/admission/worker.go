@@ -29,9 +29,10 @@ const (
 	batchingGain = 0.45
 	// recentCapacityDecay applies per update, and makes 2% per second.
 	recentCapacityDecay = 0.996
-	// maxHandshakeShare is the most of a worker's time that ceilings free for waiting TLS handshakes. It bounds the
-	// bitrate that a flood of handshakes can take from viewers.
-	maxHandshakeShare = 0.3
+	// While a crowd connects, its handshakes compete for the cores, and the worker's waits look like the cost of serving. So
+	// each disturbingSetupShare of time spent on connections slows the estimate of that cost, by up to maxCostInertia.
+	disturbingSetupShare = 0.02
+	maxCostInertia       = 6
 
 	// A viewer gets one playlist and one part per part duration. No connection counts for more than maxCostFactor
 	// times these rates, so that a flood of requests cannot pass for the cost of a viewer.
@@ -54,13 +55,11 @@ type Worker struct {
 
 	updatedAt time.Duration
 	previous  Usage
-	// These are moving averages. The last three cover only the connections that are playing.
-	workRate, utilization                      float64
+	// These are moving averages. costUtilization has the weights of workRate. The last three cover only the connections that are playing.
+	workRate, costUtilization, utilization     float64
 	viewerCount, responseRate, overheadBitrate float64
 	// unpaidDebtEnd is Viewer.upstreamDebtEnd for all closed connections together.
 	unpaidDebtEnd time.Duration
-	// handshakeBacklog is a decaying maximum.
-	handshakeBacklog float64
 	// recentCapacity lets viewers who fail over fill the capacity that was measured before they came. Their
 	// reconnections saturate the worker for some seconds, which looks like a loss of capacity.
 	recentCapacity float64
@@ -99,7 +98,8 @@ func (w *Worker) FairBitrate() float64 {
 func (w *Worker) Update(now time.Duration, usage Usage) {
 	status, fairBitrate, load := w.controller.Status(), w.FairBitrate(), new(workerLoad)
 	elapsedSeconds := (now - w.updatedAt).Seconds()
-	utilization := max(1-(usage.SpareDuration-w.previous.SpareDuration).Seconds()/elapsedSeconds, 0)
+	setupShare := (usage.SetupDuration - w.previous.SetupDuration).Seconds() / elapsedSeconds
+	utilization := max(1-(usage.SpareDuration-w.previous.SpareDuration).Seconds()/elapsedSeconds-setupShare, 0)
 	isSaturated := usage.IsSpareDurationKnown && utilization > processorThresholds.limits[PriorityFailover]
 	isEdgeLate := isSaturated || usage.IsOverloaded || status.Link.IsCongested
 	var responseRate, overheadBitrate float64
@@ -120,7 +120,9 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 	weight := 1 - math.Exp(-elapsedSeconds/measurementWindow.Seconds())
 	updateAverage := func(average *float64, value float64) { *average += weight * (value - *average) }
 	work := 8*float64(usage.SentSize-w.previous.SentSize) + responseWork*float64(usage.ResponseCount-w.previous.ResponseCount)
-	updateAverage(&w.workRate, work/elapsedSeconds)
+	costWeight := weight / min(1+setupShare/disturbingSetupShare, maxCostInertia)
+	w.workRate += costWeight * (work/elapsedSeconds - w.workRate)
+	w.costUtilization += costWeight * (utilization - w.costUtilization)
 	updateAverage(&w.utilization, utilization)
 	if !isEdgeLate { // A late edge sends fewer playlists than its viewers need.
 		updateAverage(&w.viewerCount, load.demand.viewerCount)
@@ -128,7 +130,6 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 		updateAverage(&w.overheadBitrate, overheadBitrate)
 	}
 	w.measureCaches(elapsedSeconds, weight)
-	w.handshakeBacklog = max(usage.HandshakeBacklog, (1-weight)*w.handshakeBacklog)
 	w.updatedAt, w.previous = now, usage
 	w.publishLoad(load)
 	w.controller.updateIfDue(now)
@@ -137,15 +138,14 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 func (w *Worker) publishLoad(load *workerLoad) {
 	capacity := minWorkRate
 	if w.previous.IsSpareDurationKnown {
-		assumed := max(priorUtilization-w.utilization, 0)
-		capacity = min(max((w.workRate+assumed*priorWorkRate)/(w.utilization+assumed), minWorkRate), maxWorkRate)
+		assumed := max(priorUtilization-w.costUtilization, 0)
+		capacity = min(max((w.workRate+assumed*priorWorkRate)/(w.costUtilization+assumed), minWorkRate), maxWorkRate)
 	}
 	// Viewers who join fetch their buffer at once, which says nothing about their later rate of responses.
 	responseRate := min((w.responseRate+typicalResponseRate)/(w.viewerCount+1), typicalResponseRate)
 	load.demand.overheadBitrate = (w.overheadBitrate + typicalOverheadBitrate) / (w.viewerCount + 1)
-	target := processorThresholds.target - maxHandshakeShare*w.handshakeBacklog
 	cacheWork := w.cacheUsage.workRate
-	load.processor = load.demand.allocate(max(target*capacity-cacheWork, 0), max(capacity-cacheWork, 0), responseWork*responseRate)
+	load.processor = load.demand.allocate(max(processorThresholds.target*capacity-cacheWork, 0), max(capacity-cacheWork, 0), responseWork*responseRate)
 	load.cacheBitrate = w.cacheUsage.bitrate
 	load.cacheLoad = load.demand.calculateCacheLoad(cacheWork, processorThresholds.target*capacity, responseWork*responseRate)
 	load.saturatedCapacity = load.processor.minRateCapacity * (1 + batchingGain*min((1-w.utilization)/(1-processorThresholds.limits[PriorityNew]), 1))

@@ -27,6 +27,19 @@ type Metrics struct {
 	StartupP95Seconds          float64 `json:"startup_p95_seconds"`
 }
 
+// Series holds one value for each second of a run.
+type Series struct {
+	// DealReachBySecond is indexed by the second of capture. It is null while there is no audience.
+	DealReachBySecond       []*float64 `json:"deal_reach_by_second"`
+	MeanBitrateKbpsBySecond []float64  `json:"mean_bitrate_kbps_by_second"`
+}
+
+// AudienceReport describes one audience of a scenario.
+type AudienceReport struct {
+	Metrics
+	Series
+}
+
 // Report is the outcome of a run. Its own Metrics weight each trace set by its share of the audience.
 type Report struct {
 	Metrics
@@ -38,9 +51,9 @@ type Report struct {
 	// Algorithms has the weights of the report's own Metrics.
 	Algorithms map[string]Metrics `json:"algorithms"`
 	Links      []LinkReport       `json:"links,omitempty"`
-	// DealReachBySecond is indexed by the second of capture. It is null while there is no audience.
-	DealReachBySecond       []*float64 `json:"deal_reach_by_second"`
-	MeanBitrateKbpsBySecond []float64  `json:"mean_bitrate_kbps_by_second"`
+	// Audiences has the weights of the report's own Metrics.
+	Audiences map[string]AudienceReport `json:"audiences"`
+	Series
 
 	result                      *Result
 	weightedSeconds, allSeconds []Second
@@ -53,6 +66,7 @@ func Build(result *Result, weights map[string]float64) *Report {
 	report := &Report{
 		Metrics: computeMetrics(weighted, all), ViolationCount: int(all.Totals.ViolationCount), Weights: weights,
 		EqualWeights: computeMetrics(all, all), Sets: map[string]Metrics{}, Algorithms: map[string]Metrics{},
+		Audiences: map[string]AudienceReport{}, Series: computeSeries(weighted.Seconds),
 		result: result, weightedSeconds: weighted.Seconds, allSeconds: all.Seconds,
 	}
 	for name, groups := range partitionGroups(result.Groups, getSet) {
@@ -65,16 +79,25 @@ func Build(result *Result, weights map[string]float64) *Report {
 	for _, link := range result.Links {
 		report.Links = append(report.Links, buildLinkReport(link, partitionGroups(result.Groups, getLink)[link.Name]))
 	}
-	report.DealReachBySecond = make([]*float64, len(weighted.Seconds))
-	for index, second := range weighted.Seconds {
-		report.MeanBitrateKbpsBySecond = append(report.MeanBitrateKbpsBySecond, divide(second.BitrateSum, second.ScheduledTime))
-		if second.AnnouncementTime > 0 {
-			report.DealReachBySecond[index] = new(second.ReachedTime / second.AnnouncementTime)
-		}
+	for name, groups := range partitionGroups(result.Groups, getAudience) {
+		sum := sumGroups(groups, weights)
+		report.Audiences[name] = AudienceReport{computeMetrics(sum, sumGroups(groups, nil)), computeSeries(sum.Seconds)}
 	}
 	return report
 }
 
+func computeSeries(seconds []Second) Series {
+	series := Series{DealReachBySecond: make([]*float64, len(seconds))}
+	for index, second := range seconds {
+		series.MeanBitrateKbpsBySecond = append(series.MeanBitrateKbpsBySecond, divide(second.BitrateSum, second.ScheduledTime))
+		if second.AnnouncementTime > 0 {
+			series.DealReachBySecond[index] = new(second.ReachedTime / second.AnnouncementTime)
+		}
+	}
+	return series
+}
+
+func getAudience(group *Group) string  { return group.Audience }
 func getSet(group *Group) string       { return group.Set }
 func getAlgorithm(group *Group) string { return group.Algorithm }
 func getLink(group *Group) string      { return group.Link }

@@ -110,9 +110,10 @@ func (s *Second) add(other *Second, scale float64) {
 	}
 }
 
-// GroupKey names the viewers that have the same trace set, player and shared link.
+// GroupKey names the viewers that have the same trace set, audience, player and shared link.
 type GroupKey struct {
 	Set       string `json:"set"`
+	Audience  string `json:"audience,omitempty"`
 	Algorithm string `json:"abr"`
 	Link      string `json:"link,omitempty"`
 }

@@ -143,7 +143,7 @@ func (p *Population) NewConfig(session scenario.Session, url string, links []*sh
 	config := Config{
 		Player: player.Config{URL: url, Algorithm: algorithm, Seed: seed, MaxBitrate: 1000 * audience.MaxBitrateKbps},
 		Stream: p.describeStream(session),
-		Join:   session.Join, Leave: session.Leave,
+		Join:   session.Join, Leave: session.Leave, Audience: audience.Name,
 		IsModelled: p.scenario.Shaper == scenario.ShaperStream,
 		TCP: shaper.TCPConfig{
 			CongestionControl: p.scenario.TCP.CongestionControl, UnsentLimit: p.scenario.TCP.UnsentLimit,
