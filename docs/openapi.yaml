@@ -285,6 +285,7 @@ components:
         live: { type: boolean, description: True in the states live and away }
         state: { type: string, enum: [offline, live, away, ended] }
         requires_token: { type: boolean }
+        region: { type: string, description: "The writer's region, if the cluster has regions" }
         writer: { type: string, description: "A node name, or empty without a broadcast" }
         stores: { type: array, items: { type: string }, description: "Node names, the writer's first" }
         ladder: { type: array, items: { $ref: "#/components/schemas/Rung" } }
@@ -468,6 +469,7 @@ components:
         name: { type: string }
         role: { type: string, enum: [control, ingest, origin, relay, edge, router] }
         boot_id: { type: string, description: Changes with each start of the process }
+        region: { type: string }
         zone: { type: string }
         machine: { type: string }
         location: { type: string }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +34,7 @@ func newNodeCommand() *cobra.Command {
 func printNodes(output io.Writer, list admin.NodeList) {
 	fmt.Fprintln(output, "NAME\tROLE\tZONE\tSTATE\tCORES\tCHANNELS\tVIEWERS")
 	for _, node := range list.Nodes {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%.2f\t%d\t%d\n", node.Name, node.Role, node.Zone, node.State, node.CPUCores, node.ChannelCount, node.ViewerCount)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%.2f\t%d\t%d\n", node.Name, node.Role, path.Join(node.Region, node.Zone), node.State, node.CPUCores, node.ChannelCount, node.ViewerCount)
 	}
 	if !list.IsCurrent {
 		fmt.Fprintln(output, "\netcd is unavailable, so this is the last known list.")

@@ -15,6 +15,7 @@ import (
 
 const (
 	defaultDataDirectory = "vaselka-data"
+	maxRegionCount       = 8
 	nodeFlagUsage        = "a flag for the nodes of a role, such as edge:--workers=2; may be repeated"
 )
 
@@ -40,6 +41,9 @@ A variable such as VASELKA_PLAYBACK_KEY_FILE applies to every role that has its 
 			if config.ChannelCount < 0 {
 				return fmt.Errorf("--channels is %d, expected at least 0", config.ChannelCount)
 			}
+			if count := config.Cluster.RegionCount; count < 0 || count > maxRegionCount {
+				return fmt.Errorf("--regions is %d, expected 0 to %d", count, maxRegionCount)
+			}
 			config.Output = command.OutOrStdout()
 			return demo.Run(command.Context(), config)
 		},
@@ -48,6 +52,7 @@ A variable such as VASELKA_PLAYBACK_KEY_FILE applies to every role that has its 
 	flags.StringVar(&config.Cluster.DataDirectory, "data-dir", defaultDataDirectory, "`directory` for certificates, logs and the nodes' data")
 	flags.IntVar(&config.Cluster.BasePort, "base-port", 8400, "first of 46 consecutive `port`s; 0 picks a free range")
 	flags.IntVar(&config.ChannelCount, "channels", 2, "`number` of synthetic channels, named demo-1 to demo-N")
+	flags.IntVar(&config.Cluster.RegionCount, "regions", 0, "`number` of regions, named region-1 to region-N; each has its own nodes and ports, and they share the control nodes")
 	flags.Var(&config.Cluster.NodeFlags, "node-flag", nodeFlagUsage)
 	return command
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -334,10 +335,10 @@ func TestChannelWithTwoStoresInOneZoneIsUnderReplicated(t *testing.T) {
 			metadatatest.RunInBackground(t, metadata.NewRegistration(f.etcd.NewClient(t), node).Run)
 			f.reports[name], state.Members = new(status.Report), append(state.Members, partlog.Member{Name: name, BootID: node.BootID})
 		}
-		waitUntil(t, func() bool { return !f.isUnderReplicated(state, 2) })
-		assert.True(t, f.isUnderReplicated(state, 3))
+		waitUntil(t, func() bool { return !f.isUnderReplicated(state, listZones(2)) })
+		assert.True(t, f.isUnderReplicated(state, listZones(3)))
 		delete(f.reports, "a2")
-		assert.True(t, f.isUnderReplicated(state, 2))
+		assert.True(t, f.isUnderReplicated(state, listZones(2)))
 	})
 }
 
@@ -370,4 +371,13 @@ func TestIssuedTokenPlaysOnlyItsChannelUntilItExpires(t *testing.T) {
 		_, err = f.TokenKeys.Verify(issued.Token, "shop", time.Now().Add(601*time.Second))
 		assert.Error(t, err)
 	})
+}
+
+// listZones returns that many zones of a cluster without regions.
+func listZones(count int) map[string]map[string]bool {
+	zones := map[string]bool{}
+	for index := range count {
+		zones[fmt.Sprint(index)] = true
+	}
+	return map[string]map[string]bool{"": zones}
 }

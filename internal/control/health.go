@@ -44,6 +44,8 @@ func (a *API) describeChannel(entry channelEntry, tree []admin.TreeNode) admin.C
 		State: classifyBroadcast(state), RequiresToken: entry.Value.RequiresToken() || a.TokenKeys != nil && !entry.Value.Settings.IsPublic,
 		Health: a.diagnoseHealth(state, tree),
 	}
+	writer, _ := a.Directory.FindNode(channel.Writer)
+	channel.Region = writer.Region
 	for _, key := range entry.Value.StreamKeys {
 		channel.StreamKeys = append(channel.StreamKeys, admin.StreamKey{ID: key.ID(), CreatedAt: key.CreatedAt})
 	}

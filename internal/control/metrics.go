@@ -53,9 +53,12 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	channelCounts := map[admin.HealthState]float64{
 		admin.HealthOffline: 0, admin.HealthOK: 0, admin.HealthHost: 0, admin.HealthCluster: 0, admin.HealthNetwork: 0, admin.HealthUnknown: 0,
 	}
-	underReplicatedCount, originZones := 0.0, map[string]bool{}
+	underReplicatedCount, originZones := 0.0, map[string]map[string]bool{}
 	for _, node := range c.api.Directory.ListNodes(topology.RoleOrigin) {
-		originZones[node.Zone] = true
+		if originZones[node.Region] == nil {
+			originZones[node.Region] = map[string]bool{}
+		}
+		originZones[node.Region][node.Zone] = true
 	}
 	var total, withHealthyHost status.Audience
 	trees := c.api.buildTrees("")
@@ -67,7 +70,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		if total.Add(audience); health != admin.HealthHost {
 			withHealthyHost.Add(audience)
 		}
-		if len(state.IncompleteStores) > 0 || state.IsLive() && c.api.isUnderReplicated(state, len(originZones)) {
+		if len(state.IncompleteStores) > 0 || state.IsLive() && c.api.isUnderReplicated(state, originZones) {
 			underReplicatedCount++
 		}
 	}
@@ -115,7 +118,7 @@ func countAlertingStalls(audience status.Audience) int {
 }
 
 // isUnderReplicated counts a store only while it reports, because its registration outlasts it by seconds.
-func (a *API) isUnderReplicated(state partlog.State, originZoneCount int) bool {
+func (a *API) isUnderReplicated(state partlog.State, zonesByRegion map[string]map[string]bool) bool {
 	const expectedCount = 3
 	runningCount, zones := 0, map[string]bool{}
 	for _, member := range state.Members {
@@ -124,5 +127,6 @@ func (a *API) isUnderReplicated(state partlog.State, originZoneCount int) bool {
 			zones[node.Zone] = true
 		}
 	}
-	return runningCount < expectedCount || len(zones) < min(expectedCount, originZoneCount)
+	writer, _ := a.Directory.FindNode(state.WriterName())
+	return runningCount < expectedCount || len(zones) < min(expectedCount, len(zonesByRegion[writer.Region]))
 }

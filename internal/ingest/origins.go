@@ -10,9 +10,10 @@ import (
 )
 
 // listOrigins returns the origins to publish a channel to, in order of preference: this node if it is one, and then the
-// channel's rendezvous order. A host that moves to another ingest node thus keeps its writer.
+// channel's rendezvous order, with this node's region first. A host that moves to another ingest node of the region thus keeps its writer.
 func (s *Server) listOrigins(channel string) []topology.Node {
-	origins := slices.DeleteFunc(topology.RankNodes(channel, s.Directory.ListNodes(topology.RoleOrigin)), func(node topology.Node) bool {
+	ranked := topology.PreferRegion(s.Self.Region, topology.RankNodes(channel, s.Directory.ListNodes(topology.RoleOrigin)))
+	origins := slices.DeleteFunc(ranked, func(node topology.Node) bool {
 		return node.IsDraining || node.Name == s.Self.Name
 	})
 	if s.Origin != nil {

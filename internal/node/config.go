@@ -20,21 +20,21 @@ import (
 
 // commonConfig holds the settings of every role.
 type commonConfig struct {
-	name, zone, machine, location string
-	host                          string
-	dataDirectory                 string
-	certificateDirectory          string
-	archiveURL                    string
-	etcdAddresses                 []string
-	peerListen, peerAddress       string
-	httpListen, url               string
-	httpsListen, tlsURL           string
-	tlsCertificate, tlsKey        string
-	metricsListen, pprofListen    string
-	allowsPublicMetrics           bool
-	logLevel                      slog.Level
-	logFormat                     string
-	drainDelay, drainTimeout      time.Duration
+	name, region, zone, machine, location string
+	host                                  string
+	dataDirectory                         string
+	certificateDirectory                  string
+	archiveURL                            string
+	etcdAddresses                         []string
+	peerListen, peerAddress               string
+	httpListen, url                       string
+	httpsListen, tlsURL                   string
+	tlsCertificate, tlsKey                string
+	metricsListen, pprofListen            string
+	allowsPublicMetrics                   bool
+	logLevel                              slog.Level
+	logFormat                             string
+	drainDelay, drainTimeout              time.Duration
 }
 
 // defaultPorts gives each role its own range, so that one node of each can share a machine. The HTTP port is listed;
@@ -68,6 +68,7 @@ func (c *commonConfig) expandBaseURL(value string) string {
 
 func (c *commonConfig) addFlags(flags *pflag.FlagSet, role topology.Role) {
 	flags.StringVar(&c.name, "name", "", "unique, stable `name` of this node (default: <machine>-"+string(role)+")")
+	flags.StringVar(&c.region, "region", "", "`name` of a group of nearby zones; shows are stored, and viewers served, in their own region")
 	flags.StringVar(&c.zone, "zone", "default", "failure `domain` that copies and backup edges are spread over")
 	flags.StringVar(&c.machine, "machine", "", "`name` of the machine; two nodes on one never count as two copies (default: the host name)")
 	flags.StringVar(&c.location, "location", "", "`name` of the group of viewers that this node is near")
@@ -116,6 +117,9 @@ func (c *commonConfig) resolve(flags *pflag.FlagSet, role topology.Role) (err er
 	problems := []error{
 		validateLabel("name", c.name), validateLabel("zone", c.zone), validateLabel("machine", c.machine),
 		validateBaseURL("url", c.url), validateBaseURL("tls-url", c.tlsURL),
+	}
+	if c.region != "" {
+		problems = append(problems, validateLabel("region", c.region))
 	}
 	if c.location != "" {
 		problems = append(problems, validateLabel("location", c.location))

@@ -20,7 +20,7 @@ func (n *Node) setUpMonitoring() {
 	factory := promauto.With(n.registry)
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "vaselka_node_info", Help: "Always 1. The labels describe the node.",
-		ConstLabels: prometheus.Labels{"node": n.self.Name, "role": string(n.self.Role), "zone": n.self.Zone, "version": Version()},
+		ConstLabels: prometheus.Labels{"node": n.self.Name, "role": string(n.self.Role), "region": n.self.Region, "zone": n.self.Zone, "version": Version()},
 	}).Set(1)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "vaselka_etcd_current", Help: "1 if etcd has confirmed this node's directory within 3 s, otherwise 0.",

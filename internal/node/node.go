@@ -140,7 +140,7 @@ func (n *Node) setUp(ctx context.Context) (err error) {
 	if err := n.waitForHostName(ctx); err != nil {
 		return err
 	}
-	n.self.Name = config.name
+	n.self.Name, n.self.Region = config.name, config.region
 	n.self.Zone, n.self.Machine, n.self.Location = config.zone, config.machine, config.location
 	n.registry = prometheus.NewRegistry()
 	if n.authorizer, err = access.NewAuthorizer(config.certificateDirectory, n.self.Role, n.logger, n.registry); err != nil {

@@ -42,7 +42,7 @@ func (r *routerRole) setUp(node *Node) error {
 	broadcasts := replication.NewBroadcasts(node.etcd)
 	node.addCache(broadcasts)
 	loads := status.NewLoadCollector(func() []topology.Node {
-		return router.SelectMonitoredEdges(node.self.Location, node.directory.ListNodes(topology.RoleEdge))
+		return router.SelectMonitoredEdges(node.self.Region, node.self.Location, node.directory.ListNodes(topology.RoleEdge))
 	}, node.peerDialer)
 	node.addTask(loads.Run)
 	catalog := node.addCatalog(tokenKeys)
@@ -50,7 +50,7 @@ func (r *routerRole) setUp(node *Node) error {
 	addWatchPage(node.endpoints)
 	server, err := router.New(router.Config{
 		Endpoints: node.endpoints, WatchPathPrefix: web.WatchPathPrefix, WorkerCount: int(r.workerCount), Logger: node.logger,
-		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
+		Region: node.self.Region, Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
 		IsBehindTLSProxy: node.config.isBehindTLSProxy(), CDNs: cdns, GetPathwayWeights: getWeights,
 		FindLoad: func(nodeName string) *status.Load {
 			// An edge without playback keys refuses private channels, so it ranks as one that has stopped reporting.
@@ -85,7 +85,7 @@ func (r *routerRole) setUp(node *Node) error {
 	ingestReports := status.NewThumbnailCollector(listIngestNodes, node.peerDialer, server.SetThumbnail)
 	node.addTask(ingestReports.Run)
 	hosts := router.HostDirectory{
-		Directory: node.directory, FindIngestReport: ingestReports.Report, FindEdgeLoad: loads.FindLoad, IsBehindTLSProxy: node.config.isBehindTLSProxy(),
+		Region: node.self.Region, Directory: node.directory, FindIngestReport: ingestReports.Report, FindEdgeLoad: loads.FindLoad, IsBehindTLSProxy: node.config.isBehindTLSProxy(),
 	}
 	node.endpoints[router.HostPathPrefix] = hosts.WrapPage(node.endpoints[router.HostPathPrefix])
 	return nil

@@ -9,7 +9,7 @@
  *   unstarted_viewer_count: number, deal_reach?: number, ladder?: {name: string}[], tree?: TreeNode[]}} Channel
  */
 /**
- * @typedef {{name: string, role: string, zone: string, url?: string, tls_url?: string, state: "up" | "draining" | "unreachable" | "down",
+ * @typedef {{name: string, role: string, region?: string, zone: string, url?: string, tls_url?: string, state: "up" | "draining" | "unreachable" | "down",
  *   reporting: boolean, cpu_cores: number, channel_count: number, viewer_count: number}} ClusterNode
  */
 

@@ -29,7 +29,7 @@ export function hasFailed(node) {
 /** @param {ClusterNode} node */
 function createNodeTile(node) {
   const [className, label] = stateBadges[node.state];
-  const details = [node.zone];
+  const details = node.region ? [node.region, node.zone] : [node.zone];
   if (node.reporting) {
     details.push(`${node.cpu_cores.toFixed(2)} cores`);
     if (node.role === "edge") details.push(formatCount(node.viewer_count, "connection"));

@@ -52,7 +52,7 @@ func GetWitnessPath(dataDirectory string) string {
 // NewWitness lets client continue from the file in dataDirectory, so it must precede the first request. A witness whose file is
 // missing or damaged counts for no start until it has a new record.
 func NewWitness(client *Client, self topology.Node, dataDirectory string) *Witness {
-	w := &Witness{client: client, node: witness.Node{Name: self.Name, Zone: self.Zone, Machine: self.Machine}, path: GetWitnessPath(dataDirectory)}
+	w := &Witness{client: client, node: witness.Node{Name: self.Name, Region: self.Region, Zone: self.Zone, Machine: self.Machine}, path: GetWitnessPath(dataDirectory)}
 	w.untilDrain, w.StartDrain = context.WithCancel(context.Background())
 	if err := ReadChecksummedFile(w.path, &w.stored); err != nil && !errors.Is(err, os.ErrNotExist) {
 		client.logger.Warn("ignoring the record of etcd's newest state", "path", w.path, "error", err)

@@ -23,7 +23,7 @@ func ListRoles() []Role {
 
 var labelPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 
-// IsValidLabel reports whether text can name a node, zone, machine or location.
+// IsValidLabel reports whether text can name a node, region, zone, machine or location.
 func IsValidLabel(text string) bool { return labelPattern.MatchString(text) }
 
 // Node is the registration of one running process.
@@ -32,6 +32,8 @@ type Node struct {
 	Role Role   `json:"role"`
 	// BootID is random for each start of the process.
 	BootID uint64 `json:"boot_id,string"`
+	// Region groups the zones that are within a few milliseconds of each other. It is empty in a cluster of one region.
+	Region string `json:"region,omitempty"`
 	// Zone and Machine are failure domains. Two nodes with equal Machine never count as two copies.
 	Zone    string `json:"zone"`
 	Machine string `json:"machine"`

@@ -26,6 +26,8 @@ type Channel struct {
 	State  BroadcastState `json:"state"`
 	// RequiresToken reports that playback needs a token.
 	RequiresToken bool `json:"requires_token"`
+	// Region is that of the writer. It is empty without a broadcast, and in a cluster of one region.
+	Region string `json:"region,omitempty"`
 	// Writer and Stores are node names. They are empty while the channel has no broadcast.
 	Writer      string       `json:"writer"`
 	Stores      []string     `json:"stores"`

@@ -17,7 +17,7 @@ const minOverflowEdgeCount = 3
 // SelectMonitoredEdges returns the edges whose reports a router needs. A router with a location needs that location's
 // edges, and as many others to take their overflow. Reports then grow with the number of edges, and not with the
 // product of routers and edges. Shields have the viewer counts of every location.
-func SelectMonitoredEdges(location string, edges []topology.Node) []topology.Node {
+func SelectMonitoredEdges(region, location string, edges []topology.Node) []topology.Node {
 	if location == "" {
 		return edges
 	}
@@ -33,7 +33,7 @@ func SelectMonitoredEdges(location string, edges []topology.Node) []topology.Nod
 		}
 	}
 	overflowCount := min(max(len(local), minOverflowEdgeCount), len(remote))
-	return slices.Concat(local, topology.RankNodes(location, remote)[:overflowCount], shields)
+	return slices.Concat(local, topology.PreferRegion(region, topology.RankNodes(location, remote))[:overflowCount], shields)
 }
 
 // fleet is the router's view of the edges at one time. It is immutable, and shares what has not changed with its predecessor.
@@ -43,9 +43,10 @@ type fleet struct {
 	edges       []edgeLoad
 	subscribers subscriberIndex
 	// hasSpareCapacity has the locations in which an edge has any, and "" if there is one.
-	hasSpareCapacity map[string]bool
-	routerCount      int
-	headroom         cdn.Headroom
+	hasSpareCapacity         map[string]bool
+	hasSpareCapacityInRegion bool
+	routerCount              int
+	headroom                 cdn.Headroom
 	// version counts the fleets of a router.
 	version int
 }
@@ -55,26 +56,30 @@ type membership struct {
 	// registered is the directory's list of edges, and nodes and shields the monitored ones among them.
 	registered, nodes, shields []topology.Node
 	indexByName                map[string]int
-	// rankingsByLocation has an entry for "" and for each location with an edge. It ranks the edges in it, and then the others.
-	rankingsByLocation map[string]func() [2]*topology.Ranking
-	zoneCount          int
+	// rankingsByLocation has an entry for "" and for each location with an edge. It ranks the edges in it, the others of the
+	// region, and the rest.
+	rankingsByLocation map[string]func() [3]*topology.Ranking
+	// region is the router's, and zoneCount the number of its zones.
+	region    string
+	zoneCount int
 }
 
-func newMembership(routerLocation string, registered []topology.Node) *membership {
+func newMembership(config *Config, registered []topology.Node) *membership {
 	var nodes, shields []topology.Node
-	for _, node := range SelectMonitoredEdges(routerLocation, registered) {
+	for _, node := range SelectMonitoredEdges(config.Region, config.Location, registered) {
 		if node.IsShield {
 			shields = append(shields, node)
 		} else {
 			nodes = append(nodes, node)
 		}
 	}
-	m := &membership{registered: registered, nodes: nodes, shields: shields, indexByName: make(map[string]int, len(nodes)), rankingsByLocation: map[string]func() [2]*topology.Ranking{}}
+	m := &membership{region: config.Region, registered: registered, nodes: nodes, shields: shields, indexByName: make(map[string]int, len(nodes)), rankingsByLocation: map[string]func() [3]*topology.Ranking{}}
 	addLocation := func(location string) {
-		m.rankingsByLocation[location] = sync.OnceValue(func() [2]*topology.Ranking {
-			return [2]*topology.Ranking{
-				topology.NewRanking(nodes, func(node *topology.Node) bool { return isInLocation(node, location) }),
-				topology.NewRanking(nodes, func(node *topology.Node) bool { return !isInLocation(node, location) }),
+		m.rankingsByLocation[location] = sync.OnceValue(func() [3]*topology.Ranking {
+			return [3]*topology.Ranking{
+				topology.NewRanking(nodes, func(node *topology.Node) bool { return m.isNear(node, location) && isInLocation(node, location) }),
+				topology.NewRanking(nodes, func(node *topology.Node) bool { return m.isNear(node, location) && !isInLocation(node, location) }),
+				topology.NewRanking(nodes, func(node *topology.Node) bool { return !m.isNear(node, location) }),
 			}
 		})
 	}
@@ -88,12 +93,17 @@ func newMembership(routerLocation string, registered []topology.Node) *membershi
 	return m
 }
 
+// isNear reports whether an edge is in the router's region, or in the location that a viewer has named.
+func (m *membership) isNear(node *topology.Node, location string) bool {
+	return m.region == "" || node.Region == m.region || location != "" && node.Location == location
+}
+
 // buildSuccessor reads the membership and each edge's load.
 func (f *fleet) buildSuccessor(config *Config) *fleet {
 	next := &fleet{membership: f.membership, subscribers: f.subscribers, hasSpareCapacity: map[string]bool{}, version: f.version + 1}
 	editor := subscriberEditor{index: &next.subscribers}
 	if registered := config.Directory.ListNodes(topology.RoleEdge); !slices.Equal(registered, f.registered) {
-		next.membership = newMembership(config.Location, registered)
+		next.membership = newMembership(config, registered)
 		for _, edge := range f.edges {
 			if _, isMember := next.indexByName[edge.node.Name]; !isMember {
 				editor.applyChanges(edge.node.Name, edge.load.Channels, nil)
@@ -120,13 +130,14 @@ func (f *fleet) buildSuccessor(config *Config) *fleet {
 	scaleCapacities(next.edges)
 	next.headroom = next.measureHeadroom(config)
 	for _, edge := range next.edges {
+		next.hasSpareCapacityInRegion = next.hasSpareCapacityInRegion || edge.hasSpareCapacity() && next.isNear(edge.node, "")
 		if edge.hasSpareCapacity() && !next.hasSpareCapacity[edge.node.Location] {
 			next.hasSpareCapacity[edge.node.Location], next.hasSpareCapacity[""] = true, true
 		}
 	}
 	// Routers of one location are assumed to share its viewers equally.
 	for _, node := range config.Directory.ListNodes(topology.RoleRouter) {
-		if node.Location == config.Location {
+		if node.Region == config.Region && node.Location == config.Location {
 			next.routerCount++
 		}
 	}

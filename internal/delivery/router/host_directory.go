@@ -23,6 +23,8 @@ var hostDirectoryHead = httpserver.NewHead(http.StatusOK, []httpserver.Field{
 
 // HostDirectory tells a host where to publish, how many viewers it has, and whether an edge can serve them.
 type HostDirectory struct {
+	// Region is that of Config.
+	Region    string
 	Directory topology.Directory
 	// These return a node's newest report, or nil if the node has stopped reporting.
 	FindIngestReport func(nodeName string) *status.Report
@@ -64,7 +66,7 @@ func (d HostDirectory) WrapPage(page httpserver.Endpoint) httpserver.Endpoint {
 	}
 }
 
-// listWHIPURLs returns the channel's rendezvous order, which spreads hosts, with the nodes that seem dead last.
+// listWHIPURLs returns the channel's rendezvous order, which spreads hosts, with this region first and the nodes that seem dead last.
 func (d HostDirectory) listWHIPURLs(channel string, isTLS bool) []string {
 	const maxURLCount = 8
 	endpoint := url.URL{Scheme: "http", Path: "/whip", RawQuery: url.Values{"channel": {channel}}.Encode()}
@@ -72,7 +74,7 @@ func (d HostDirectory) listWHIPURLs(channel string, isTLS bool) []string {
 		endpoint.Scheme = "https"
 	}
 	reporting, silent := []string{}, []string{}
-	for _, node := range topology.RankNodes(channel, d.Directory.ListNodes(topology.RoleIngest)) {
+	for _, node := range topology.PreferRegion(d.Region, topology.RankNodes(channel, d.Directory.ListNodes(topology.RoleIngest))) {
 		switch endpoint.Host = node.IngestAddress; {
 		case node.IsDraining:
 		case d.FindIngestReport(node.Name) != nil:

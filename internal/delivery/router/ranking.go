@@ -17,6 +17,8 @@ const (
 	penaltySameZone
 	// penaltyRemote is for another location, while the viewer's own has spare capacity.
 	penaltyRemote
+	// penaltyOtherRegion is for another region, while the router's own has spare capacity.
+	penaltyOtherRegion
 	// penaltyStale is for an edge that cannot confirm the channel, through a fault of its own.
 	penaltyStale
 	// penaltySilent is for an edge without a report. It can still be a backup, because a player keeps its list, and
@@ -38,6 +40,7 @@ func (s *edgeSet) computePenalty(edge *edgeLoad) (sum penalty) {
 	entry, isSubscribed := edge.load.FindChannel(s.channel)
 	add(penaltyNoRoom, !isSubscribed && (edge.spareCapacity() == 0 || edge.load.IsMemoryFull))
 	add(penaltyRemote, !s.isOverflowing && !isInLocation(edge.node, s.location))
+	add(penaltyOtherRegion, s.fleet.hasSpareCapacityInRegion && !s.fleet.isNear(edge.node, s.location))
 	// During a slow takeover no edge can confirm the channel, and another subscription would outlast it by minutes.
 	add(penaltyStale, entry.IsStale && (s.isConfirmed || !edge.hasCurrentChannel))
 	add(penaltySilent, !edge.isReporting)
@@ -90,7 +93,7 @@ func (s *edgeSet) selectBackup(primary *edgeLoad, random *rand.Rand) (backup *ed
 	for _, edges := range []iter.Seq[*edgeLoad]{slices.Values(drawn[:]), slices.Values(s.candidates), s.fleet.iterateEdges(s.channel, s.location)} {
 		for edge := range edges {
 			edgePenalty := s.computePenalty(edge)
-			if edge.node.Zone == primary.node.Zone && s.fleet.zoneCount > 1 {
+			if edge.node.Zone == primary.node.Zone && edge.node.Region == primary.node.Region && s.fleet.zoneCount > 1 {
 				edgePenalty |= penaltySameZone
 			}
 			if edge != primary && edgePenalty < lowest {

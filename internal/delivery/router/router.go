@@ -33,6 +33,8 @@ const (
 
 // Config holds the dependencies of a Router. Only FindLadder and HasChannel may block.
 type Config struct {
+	// Region is this router's own. Its viewers get edges elsewhere only if those here are unusable or full.
+	Region string
 	// Location is this router's own, which applies to all of its viewers. If it is empty, viewers may name one.
 	Location  string
 	Directory topology.Directory

@@ -178,11 +178,11 @@ func TestViewerStaysInItsLocationUntilItIsFull(t *testing.T) {
 
 func TestRouterWithALocationMonitorsFewEdges(t *testing.T) {
 	edges := newTestFleet(300).edges
-	monitored := SelectMonitoredEdges("city-1", edges)
+	monitored := SelectMonitoredEdges("", "city-1", edges)
 	assert.Len(t, monitored, 6)
 	assert.Subset(t, monitored, edges[3:6])
-	assert.Len(t, SelectMonitoredEdges("city-without-edges", edges), minOverflowEdgeCount)
-	assert.Equal(t, edges, SelectMonitoredEdges("", edges))
+	assert.Len(t, SelectMonitoredEdges("", "city-without-edges", edges), minOverflowEdgeCount)
+	assert.Equal(t, edges, SelectMonitoredEdges("", "", edges))
 }
 
 func TestSilentStaleAndDrainingEdgesAreSkipped(t *testing.T) {

@@ -41,7 +41,7 @@ func newSelector(config *Config, seeds *rand.Rand) *selector {
 	for index := range s.shards {
 		s.shards[index].random, s.shards[index].sets = rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())), map[edgeSetKey]*edgeSet{}
 	}
-	s.fleet.Store(&fleet{membership: newMembership(config.Location, nil)})
+	s.fleet.Store(&fleet{membership: newMembership(config, nil)})
 	return s
 }
 

@@ -133,6 +133,9 @@ func (c *Cluster) buildArguments(node *Node) []string {
 		"--certificate-dir=" + c.directory.certificateDirectory(),
 		"--etcd=" + strings.Join(etcdAddresses, ","),
 	}
+	if node.Region != "" {
+		arguments = append(arguments, "--region="+node.Region)
+	}
 	if node.Location != "" {
 		arguments = append(arguments, "--location="+node.Location)
 	}

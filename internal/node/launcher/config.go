@@ -23,6 +23,8 @@ type Config struct {
 	// NodeCounts overrides the default count of a role: 3 control nodes, 4 origins, 2 relays, 2 edges, 1 router and
 	// no ingest node.
 	NodeCounts map[topology.Role]int
+	// RegionCount, unless it is 0, names that many regions. Each has NodeCounts of every role but the control nodes, which they share.
+	RegionCount int
 	// ConfigureNode may change each node's defaults before any node starts.
 	ConfigureNode func(*NodeConfig)
 	// NodeFlags follow a node's ExtraArguments, and so override them.
@@ -41,6 +43,7 @@ type Config struct {
 type NodeConfig struct {
 	Name          string        `json:"name"`
 	Role          topology.Role `json:"role"`
+	Region        string        `json:"region,omitempty"`
 	Zone          string        `json:"zone"`
 	Location      string        `json:"location,omitempty"`
 	DataDirectory string        `json:"data_directory"`
@@ -81,6 +84,9 @@ var defaultNodeCounts = []struct {
 // FormatZone returns the zone of a role's node with the given zero-based index.
 func FormatZone(index int) string { return fmt.Sprintf("zone-%d", index%zoneCount+1) }
 
+// FormatRegion returns the name of the region with the given zero-based index.
+func FormatRegion(index int) string { return fmt.Sprintf("region-%d", index+1) }
+
 // buildNodes returns this machine's nodes. sharedControls, unless it is nil, replaces the control nodes of NodeCounts.
 func (c Config) buildNodes(sharedControls []*Node) []*Node {
 	nodes := slices.DeleteFunc(slices.Clone(sharedControls), func(node *Node) bool { return node.Host != c.Host })
@@ -91,6 +97,9 @@ func (c Config) buildNodes(sharedControls []*Node) []*Node {
 		}
 		if group.role == topology.RoleControl && sharedControls != nil {
 			continue
+		}
+		if group.role != topology.RoleControl {
+			count *= max(c.RegionCount, 1)
 		}
 		for index := range count {
 			nodes = append(nodes, c.buildNode(group.role, index, c.NamePrefix, cmp.Or(c.Host, loopbackHost)))
@@ -103,6 +112,9 @@ func (c Config) buildNode(role topology.Role, index int, namePrefix, host string
 	name := fmt.Sprintf("%s%s-%d", namePrefix, role, index+1)
 	config := NodeConfig{
 		Name: name, Role: role, Host: host, Machine: name, Zone: FormatZone(index), DataDirectory: filepath.Join(c.DataDirectory, name),
+	}
+	if c.RegionCount > 0 {
+		config.Region, config.Zone = FormatRegion(index%c.RegionCount), FormatZone(index/c.RegionCount)
 	}
 	if c.ConfigureNode != nil {
 		c.ConfigureNode(&config)

@@ -43,7 +43,7 @@ func (*NodeFlags) Type() string { return "ROLE:FLAG" }
 // addresses and directories, etcd, and the cluster's credentials.
 func IsManagedFlag(name string) bool {
 	return strings.HasSuffix(name, "-listen") || strings.HasSuffix(name, "-address") || slices.Contains([]string{
-		"config", "name", "zone", "machine", "host", "url", "tls-url", "tls-certificate", "tls-key", "data-dir", "certificate-dir",
+		"config", "name", "region", "zone", "machine", "host", "url", "tls-url", "tls-certificate", "tls-key", "data-dir", "certificate-dir",
 		"etcd", "etcd-members", "etcd-ca", "etcd-certificate", "etcd-key", "external-etcd", "admin-token-file",
 	}, name)
 }

@@ -42,6 +42,7 @@ type Revision struct {
 // Node is an origin and its failure domains.
 type Node struct {
 	Name    string `json:"name"`
+	Region  string `json:"region,omitempty"`
 	Zone    string `json:"zone"`
 	Machine string `json:"machine"`
 }

@@ -55,8 +55,8 @@ func (s Set) Remove(name string) Set {
 }
 
 // Plan returns the set that must follow s once a Record with s has been confirmed. available has the origins that can be
-// witnesses. It selects one in each zone, or on each machine if there is only one zone. An unavailable witness stays until it has a
-// substitute, so the set never becomes empty by itself.
+// witnesses. It selects one in each of three regions, or else in each zone, or on each machine if there is only one zone. An unavailable
+// witness stays until it has a substitute, so the set never becomes empty by itself.
 func (s Set) Plan(available []Node) Set {
 	if len(s.Previous) > 0 {
 		return Set{Current: s.Current}
@@ -71,13 +71,18 @@ func (s Set) Plan(available []Node) Set {
 		}
 	}
 	candidates := slices.Concat(incumbents, others, s.Current)
-	hasOneZone := !slices.ContainsFunc(candidates, func(node Node) bool { return node.Zone != candidates[0].Zone })
+	hasOneZone := !slices.ContainsFunc(candidates, func(node Node) bool { return !node.sharesZone(candidates[0]) })
 	var selected []Node
-	for _, candidate := range candidates {
-		if len(selected) < maxWitnessCount && !slices.ContainsFunc(selected, func(node Node) bool {
-			return node.Name == candidate.Name || node.Machine == candidate.Machine || !hasOneZone && node.Zone == candidate.Zone
-		}) {
-			selected = append(selected, candidate)
+	for _, sharesDomain := range []func(a, b Node) bool{
+		func(a, b Node) bool { return a.Region == b.Region },
+		func(a, b Node) bool { return !hasOneZone && a.sharesZone(b) },
+	} {
+		for _, candidate := range candidates {
+			if len(selected) < maxWitnessCount && !slices.ContainsFunc(selected, func(node Node) bool {
+				return node.Name == candidate.Name || node.Machine == candidate.Machine || sharesDomain(node, candidate)
+			}) {
+				selected = append(selected, candidate)
+			}
 		}
 	}
 	if slices.SortFunc(selected, byName); slices.Equal(selected, s.Current) {
@@ -91,6 +96,8 @@ func (s Set) Plan(available []Node) Set {
 func (s Set) CanRelease(name string, available []Node) bool {
 	return !s.Contains(name) || s.Plan(available).Equal(s)
 }
+
+func (n Node) sharesZone(other Node) bool { return n.Region == other.Region && n.Zone == other.Zone }
 
 func hasNode(nodes []Node, name string) bool {
 	return slices.ContainsFunc(nodes, func(node Node) bool { return node.Name == name })

@@ -36,6 +36,24 @@ func TestPlanSelectsOneWitnessInEachFailureDomain(t *testing.T) {
 	}
 }
 
+func TestPlanSpreadsWitnessesOverRegions(t *testing.T) {
+	for _, test := range []struct{ current, available, expected string }{
+		{"", "a1 b1 c1 a2 b2 b3", "a1 a2 b3"},
+		{"a1 b1 c1", "a1 b1 c1 c2 c3", "a1 c2 c3"},
+		{"", "a1 b1 c1 a2", "a1 a2 b1"},
+		{"a1 a2 a3", "a1 b1 a2 b2", "a1 a2 a3"},
+	} {
+		parseRegions := func(names string) []Node { // The digit is the region.
+			nodes := parseNodes(names)
+			for index := range nodes {
+				nodes[index].Region = nodes[index].Name[1:]
+			}
+			return nodes
+		}
+		assert.Equal(t, parseRegions(test.expected), Set{Current: parseRegions(test.current)}.Plan(parseRegions(test.available)).Current, test)
+	}
+}
+
 func TestEitherOfTwoWitnessesConfirms(t *testing.T) {
 	set := Set{Current: parseNodes("a1 b1")}
 	assert.Empty(t, set.ListAwaited(func(name string) bool { return name == "b1" }))
