@@ -48,7 +48,7 @@ type run struct {
 	channelNames []string
 	hosts        []*encoder.Host
 	startTime    time.Time
-	// injector is nil unless the scenario has faults.
+	// injector is nil unless the scenario has faults, or links between nodes.
 	injector *chaos.Injector
 	// uplinks is nil unless the scenario shapes the hosts' links.
 	uplinks *tun.Network
@@ -129,7 +129,7 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 		return nil, err
 	}
 	defer func() { r.addFailure(r.recorder.Close()) }()
-	if len(r.scenario.Faults) > 0 && r.endpoints == nil {
+	if len(r.scenario.Faults)+len(r.scenario.Cluster.Links) > 0 && r.endpoints == nil {
 		r.injector = chaos.NewInjector(r.scenario)
 		defer func() { err = errors.Join(err, r.injector.Close()) }()
 	}

@@ -212,6 +212,8 @@ type Cluster struct {
 	EdgeArguments []string `yaml:"edge_arguments"`
 	// OriginArguments are further flags of each origin, such as --store-capacity=1200.
 	OriginArguments []string `yaml:"origin_arguments"`
+	// Links lie between groups of nodes. The first that joins two nodes applies to them.
+	Links []NodeLink `yaml:"links"`
 }
 
 var defaultChannels = Channels{

@@ -126,6 +126,9 @@ func (c Cluster) validate(v *validator) {
 	requireRange(v, "cluster.edges", c.EdgeCount, 1, maxNodeCount)
 	requireRange(v, "cluster.ingests", c.IngestCount, 0, maxNodeCount)
 	requireRange(v, "cluster.routers", c.RouterCount, 1, maxNodeCount)
+	for index, link := range c.Links {
+		link.validate(v, fmt.Sprintf("cluster.links[%d].", index))
+	}
 }
 
 func (s *Scenario) validateAudience(v *validator, index int) {

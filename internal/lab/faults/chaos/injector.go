@@ -56,7 +56,9 @@ type Injector struct {
 	// nodeNumbers counts nodes from 1. A number determines a node's address and its group ID.
 	nodeNumbers map[string]int
 	disks       map[string]*disk
-	setupErr    error
+	// attachedSides holds the sides of links that have a node.
+	attachedSides map[string]bool
+	setupErr      error
 
 	Testbed
 	auditors    map[string]*storeaudit.Auditor
@@ -76,7 +78,7 @@ type Injector struct {
 // NewInjector returns an Injector for the faults of a scenario. Call EnterNamespaces first.
 func NewInjector(plan *scenario.Scenario) *Injector {
 	return &Injector{
-		scenario: plan, nodeNumbers: map[string]int{}, disks: map[string]*disk{},
+		scenario: plan, nodeNumbers: map[string]int{}, disks: map[string]*disk{}, attachedSides: map[string]bool{},
 		auditors: map[string]*storeaudit.Auditor{}, busyNodes: map[*launcher.Node]bool{},
 	}
 }
@@ -91,8 +93,8 @@ func (i *Injector) ConfigureNode(node *launcher.NodeConfig) {
 		// lets a stalled uplink end a broadcast.
 		node.ExtraArguments = append(node.ExtraArguments, "--direct-edge-limit=0", "--idle-timeout=30s")
 	}
-	if needsNetwork(i.scenario.Faults) && i.setupErr == nil {
-		i.setupErr = identifyNode(node, number)
+	if needsNetwork(i.scenario) && i.setupErr == nil {
+		i.setupErr = errors.Join(identifyNode(node, number), i.attachToLinks(node, number))
 	}
 	if needsDisks(i.scenario.Faults) && (node.Role == topology.RoleOrigin || node.Role == topology.RoleControl) && i.setupErr == nil {
 		i.disks[node.Name], i.setupErr = createDisk(node.DataDirectory, i.scenario.Channels.Count+churnLaneCount)
@@ -114,8 +116,8 @@ func (i *Injector) Close() error {
 // then, if a node exits by itself, or if the cluster does not recover.
 func (i *Injector) Run(ctx context.Context, testbed Testbed) error {
 	i.Testbed = testbed
-	if i.setupErr != nil {
-		return i.setupErr
+	if err := errors.Join(i.setupErr, i.checkLinks()); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer i.background.Wait()

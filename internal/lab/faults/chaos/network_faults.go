@@ -83,13 +83,14 @@ func (j *injection) partitionNodes(ctx context.Context) error {
 
 // delayNodes routes packets through the delay device.
 func (j *injection) delayNodes(ctx context.Context) error {
-	device, err := openDelayDevice()
+	device, err := openFaultDevice()
 	if err != nil {
 		return err
 	}
 	device.delay.Store(int64(j.fault.Delay))
 	opened, accepted := j.describeConnections()
-	return j.applyRules(ctx, "route hook output", opened+" meta mark set "+delayMark, accepted+" meta mark set "+delayMark)
+	setMark := " meta mark set " + strconv.Itoa(delayMark)
+	return j.applyRules(ctx, "route hook output", opened+setMark, accepted+setMark)
 }
 
 // backlogNodes queues the media that flows to the targets, and lets their small connections pass. The targets keep

@@ -15,8 +15,8 @@ func hasAction(faults []scenario.Fault, actions ...scenario.Action) bool {
 	})
 }
 
-func needsNetwork(faults []scenario.Fault) bool {
-	return hasAction(faults, scenario.ActionPartition, scenario.ActionBacklog, scenario.ActionDelay)
+func needsNetwork(plan *scenario.Scenario) bool {
+	return len(plan.Cluster.Links) > 0 || hasAction(plan.Faults, scenario.ActionPartition, scenario.ActionBacklog, scenario.ActionDelay)
 }
 
 func needsDisks(faults []scenario.Fault) bool {
@@ -25,15 +25,14 @@ func needsDisks(faults []scenario.Fault) bool {
 
 // EnterNamespaces calls namespace.Enter if the scenario needs firewall rules, mounts or shaped uplinks.
 func EnterNamespaces(plan *scenario.Scenario) error {
-	faults := plan.Faults
-	if !needsNetwork(faults) && !needsDisks(faults) && !plan.ShapesUplinks() {
+	if !needsNetwork(plan) && !needsDisks(plan.Faults) && !plan.ShapesUplinks() {
 		return nil
 	}
 	if os.Geteuid() != 0 {
-		return errors.New("shaped uplinks, network faults and disk faults need Linux and root")
+		return errors.New("shaped uplinks, links between nodes, network faults and disk faults need Linux and root")
 	}
-	if err := namespace.Enter(); err != nil || !needsNetwork(faults) {
+	if err := namespace.Enter(); err != nil || !needsNetwork(plan) {
 		return err
 	}
-	return prepareNetwork()
+	return errors.Join(prepareNetwork(), prepareLinks(plan.Cluster.Links))
 }

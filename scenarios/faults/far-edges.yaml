@@ -1,0 +1,13 @@
+# Edges behind long and lossy links, with a writer and a relay that fail.
+duration: 1m30s
+channels: {count: 2}
+cluster:
+  edges: 3
+  links:
+    - {between: [edge-1, others], round_trip: 80ms, loss_share: 0.005}
+    - {between: [edge-2, others], round_trip: 250ms, loss_share: 0.005}
+    - {between: [edge-3, others], round_trip: 350ms}
+probes: 3
+history: {viewers: 30}
+audiences:
+  - {viewers: 30, ramp: 3s}
