@@ -1,4 +1,4 @@
-# Edges behind long and lossy links, with a writer and a relay that fail.
+# Edges behind long and lossy links.
 duration: 1m30s
 channels: {count: 2}
 cluster:
@@ -11,3 +11,5 @@ probes: 3
 history: {viewers: 30}
 audiences:
   - {viewers: 30, ramp: 3s}
+faults:
+  - {action: kill, targets: [store], duration: 3s, at: 1m}

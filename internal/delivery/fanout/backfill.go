@@ -12,6 +12,8 @@ const (
 	// maxFetchCount bounds the unanswered fetches per parent. It limits the rate of backfill, and the bytes that can
 	// be queued ahead of a live record to about 1 MB.
 	maxFetchCount = 4
+	// maxFarFetchCount applies to each rung's lane of a far link. It lets a viewer's start or switch take one round trip.
+	maxFarFetchCount = 16
 	// backfillDuration is how much media is fetched unasked: before the live edge by a new subscriber, which reaches
 	// the keyframe at which a low-latency player starts, and after a requested part. Fetching the whole window would
 	// quadruple the traffic that follows a zone loss.
@@ -35,15 +37,23 @@ type fetch struct {
 	isSent bool
 	// isAwaited reports that a request needs this payload, and not only an earlier one.
 	isAwaited bool
+	// promisedAt is the arrival of the header if the parent pushes the payload unasked.
+	promisedAt time.Duration
 }
 
-// selectLiveRungs returns the rungs that the parent should push. A relay takes all, so that an edge gets any rung in
-// one round trip.
+// selectLiveRungs returns the rungs that the parent should push. A relay takes all from a near parent, so that an edge gets any
+// rung in one round trip, and from a far one those that its children take.
 func (t *tree) selectLiveRungs(now time.Duration, state *channel) media.RungSet {
-	if t.self.Role != topology.RoleEdge {
-		return media.AllRungs
+	rungs := media.AllRungs
+	if source := state.route.subscribedTo; t.self.Role == topology.RoleEdge {
+		rungs = state.selectLeasedRungs(now)
+	} else if source != nil && source.isFar() && len(state.watchers) == 0 {
+		rungs = lowestRung
+		for _, subscription := range state.subscriptions {
+			rungs |= subscription.liveRungs
+		}
 	}
-	return state.selectLeasedRungs(now)
+	return rungs &^ state.shedding.rungs
 }
 
 func (c *channel) selectLeasedRungs(now time.Duration) media.RungSet {
@@ -59,8 +69,8 @@ func (c *channel) selectLeasedRungs(now time.Duration) media.RungSet {
 func (t *tree) updateLiveRungs(now time.Duration, state *channel) {
 	rungs := t.selectLiveRungs(now, state)
 	isChanged := rungs != state.liveRungs
-	if state.liveRungs = rungs; isChanged && state.route.isSubscribed {
-		state.route.parent.sendFetch(state, payloadID{})
+	if state.liveRungs = rungs; isChanged && state.route.subscribedTo != nil {
+		state.route.subscribedTo.sendFetch(state, payloadID{})
 	}
 }
 
@@ -75,7 +85,7 @@ func (t *tree) requestRungs(now time.Duration, state *channel, rungs media.RungS
 	startIndex, _ := state.window.Search(start)
 	var duration int64
 	for index := startIndex; index < len(state.window) && duration < backfillDuration; index++ {
-		state.addFetch(state.window[index], rungs)
+		state.addFetch(state.window[index], rungs&^state.getShedRungs())
 		duration += state.window[index].Duration
 	}
 	state.fetchPayload(rungs, start)
@@ -98,7 +108,7 @@ func (c *channel) fetchPayload(rungs media.RungSet, position media.Position) {
 func (c *channel) requestNewestPayloads() {
 	var duration int64
 	for index := len(c.window) - 1; index >= 0 && duration < backfillDuration; index-- {
-		c.addFetch(c.window[index], c.liveRungs)
+		c.addFetch(c.window[index], c.liveRungs&^c.getShedRungs())
 		duration += c.window[index].Duration
 	}
 	c.startBackfill()
@@ -111,7 +121,7 @@ func (c *channel) addFetch(record *media.Record, rungs media.RungSet) {
 			rungs &^= c.fetches[index].rungs
 		}
 	}
-	if rungs != 0 {
+	for rungs := range splitRungs(rungs, c.route.subscribedTo != nil && c.route.subscribedTo.hasLanes) {
 		c.fetches = append(c.fetches, fetch{payloadID: payloadID{record.Position, rungs}})
 	}
 }
@@ -126,16 +136,28 @@ func (c *channel) removeFinishedFetches() {
 
 // startBackfill puts the channel first in its parent's queue, because viewers may be waiting for its next payload.
 func (c *channel) startBackfill() {
-	if source := c.route.parent; c.route.isSubscribed && c.findUnsentFetch() != nil {
+	if source := c.route.subscribedTo; source != nil && c.hasUnsentFetch() {
 		source.backfillQueue = slices.DeleteFunc(source.backfillQueue, func(other *channel) bool { return other == c })
 		source.backfillQueue = slices.Insert(source.backfillQueue, 0, c)
 		source.fetchPayloads()
 	}
 }
 
-func (c *channel) findUnsentFetch() (first *fetch) {
+func (c *channel) hasUnsentFetch() bool {
+	return slices.ContainsFunc(c.fetches, func(pending fetch) bool { return !pending.isSent })
+}
+
+// findUnsentFetch returns the next fetch for which source has room, or nil.
+func (c *channel) findUnsentFetch(source *parent) (first *fetch) {
 	for index := range c.fetches {
-		if pending := &c.fetches[index]; !pending.isSent && (first == nil || pending.isAwaited && !first.isAwaited) {
+		pending, limit := &c.fetches[index], maxFetchCount
+		if pending.rungs&c.shedding.rungs != 0 {
+			limit = 1
+		} else if source.hasLanes {
+			limit = maxFarFetchCount
+		}
+		hasRoom := source.fetchCounts[selectLane(pending.rungs, source.hasLanes)] < limit
+		if !pending.isSent && hasRoom && (first == nil || pending.isAwaited && !first.isAwaited) {
 			first = pending
 		}
 	}
@@ -143,18 +165,22 @@ func (c *channel) findUnsentFetch() (first *fetch) {
 }
 
 func (p *parent) fetchPayloads() {
-	for p.fetchCount < maxFetchCount && len(p.backfillQueue) > 0 {
+	for blockedCount := 0; blockedCount < len(p.backfillQueue) && (p.hasLanes || p.fetchCounts[controlLane] < maxFetchCount); {
 		state := p.backfillQueue[0]
-		p.backfillQueue = p.backfillQueue[1:]
-		if next := state.findUnsentFetch(); next != nil && state.route.parent == p && state.route.isSubscribed {
-			next.isSent = true
-			p.sendFetch(state, next.payloadID)
-			p.backfillQueue = append(p.backfillQueue, state)
+		if p.backfillQueue = p.backfillQueue[1:]; state.route.subscribedTo != p || !state.hasUnsentFetch() {
+			continue
 		}
+		blockedCount++
+		if next := state.findUnsentFetch(p); next != nil {
+			next.isSent, blockedCount = true, 0
+			p.sendFetch(state, next.payloadID)
+		}
+		p.backfillQueue = append(p.backfillQueue, state)
 	}
 }
 
 func (p *parent) sendFetch(state *channel, payload payloadID) {
-	p.link.send(message{messageType: typeFetch, channel: state.name, payload: payload, liveRungs: state.liveRungs})
-	p.fetchCount++
+	lane := selectLane(payload.rungs, p.hasLanes)
+	p.link.send(message{messageType: typeFetch, channel: state.name, payload: payload, liveRungs: state.liveRungs, lane: lane})
+	p.fetchCounts[lane]++
 }

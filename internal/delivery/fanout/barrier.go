@@ -28,8 +28,30 @@ const (
 
 // barrierSchedule aligns the barriers of all channels, so that each parent receives one batch.
 type barrierSchedule struct {
-	nextPeriodicAt   time.Duration
-	nextForwardingAt time.Duration
+	nextPeriodicAt, nextForwardingAt, nextStandbyAt time.Duration
+	// nextFlushAt applies while the tree has unsent answers.
+	nextFlushAt time.Duration
+}
+
+func (s *barrierSchedule) getIsolationTime() time.Duration {
+	return s.nextPeriodicAt - barrierInterval + isolationDelay
+}
+
+// findNextMultiple returns the first time after now that is a multiple of interval before the next periodic barrier.
+func (s *barrierSchedule) findNextMultiple(now, interval time.Duration) time.Duration {
+	return s.nextPeriodicAt - (s.nextPeriodicAt-now-1)/interval*interval
+}
+
+// selectBarrierInterval returns an edge's interval for a barrier's round trip. A confirmation reaches the age of their sum,
+// and of a relay's forwardingInterval, which must stay well below the 600 ms for which it justifies a playlist.
+func selectBarrierInterval(roundTrip time.Duration) time.Duration {
+	switch {
+	case roundTrip < 150*time.Millisecond:
+		return barrierInterval
+	case roundTrip < 300*time.Millisecond:
+		return barrierInterval / 2
+	}
+	return barrierInterval / 4
 }
 
 // checkpoint is a passed barrier. It confirms the channel once the window has reached position.
@@ -37,13 +59,6 @@ type checkpoint struct {
 	start        time.Duration
 	position     media.Position
 	isFromParent bool
-}
-
-// barrierWaiter is a child's barrier at a relay. Only a barrier that the relay starts after arrivedAt can answer it.
-type barrierWaiter struct {
-	child      link
-	childStart time.Duration
-	arrivedAt  time.Duration
 }
 
 // barrierBatches collects one request per parent, in order of first use.
@@ -62,29 +77,30 @@ func (b *barrierBatches) add(target *parent, query barrierQuery) {
 	}
 }
 
-func (t *tree) addBarrierWaiters(now time.Duration, child link, request message) {
-	for _, query := range request.queries {
-		state := t.useChannel(now, query.channel)
-		state.barrierWaiters = append(state.barrierWaiters, barrierWaiter{child, request.barrierStart, now})
-		t.setTimer(state, max(now, t.schedule.nextForwardingAt))
-	}
-}
-
 // sendBarriers sends the periodic barriers, the children's barriers and the probes that are due.
 func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDue bool) {
 	isForwardingDue := now >= t.schedule.nextForwardingAt
 	batches := barrierBatches{queries: map[*parent][]barrierQuery{}}
 	for _, state := range channels {
+		if isPeriodicDue {
+			state.updateShedding(now)
+		}
 		t.updateLiveRungs(now, state)
 		probeTargets := t.advanceRoute(now, state)
+		query := barrierQuery{state.name, t.sumDemand(now, state)}
 		for _, node := range probeTargets {
 			state.search.lastProbed = t.useParent(now, node)
-			batches.add(state.search.lastProbed, barrierQuery{state.name, t.sumDemand(now, state)})
+			batches.add(state.search.lastProbed, query)
+		}
+		if len(probeTargets) > 0 {
+			t.subscribeEarly(now, state)
 		}
 		hasNewWaiters := state.updateBarrierWaiters(now)
-		isDue := isPeriodicDue && (!state.isSuspended || now-state.lastBarrierAt >= suspendedBarrierInterval) || len(probeTargets) > 0 || hasNewWaiters && isForwardingDue
+		isDue := t.scheduleOwnBarriers(now, state, isPeriodicDue) || len(probeTargets) > 0 || hasNewWaiters && isForwardingDue
 		if isDue && state.route.parent != nil {
-			batches.add(state.route.parent, barrierQuery{state.name, t.sumDemand(now, state)})
+			if batches.add(state.route.parent, query); isPeriodicDue {
+				t.watchForBacklog(now, state)
+			}
 		}
 		if isDue {
 			state.lastBarrierAt = now
@@ -99,36 +115,68 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDu
 	}
 	for _, target := range batches.parents {
 		target.lastUsedAt = now
-		target.link.send(message{messageType: typeBarrierRequest, barrierStart: now, queries: batches.queries[target]})
+		target.link.send(message{
+			messageType: typeBarrierRequest, barrierStart: now, queries: batches.queries[target], isIsolated: now < target.isolatedUntil && !target.hasLanes,
+		})
 	}
 }
 
-// updateBarrierWaiters drops the waiters that timed out, and reports whether one arrived after the last barrier.
-func (c *channel) updateBarrierWaiters(now time.Duration) (hasNewWaiters bool) {
-	c.barrierWaiters = slices.DeleteFunc(c.barrierWaiters, func(waiter barrierWaiter) bool {
-		return now-waiter.arrivedAt > barrierTimeout
-	})
-	return len(c.barrierWaiters) > 0 && c.barrierWaiters[len(c.barrierWaiters)-1].arrivedAt >= c.lastBarrierAt
+// scheduleOwnBarriers reports whether a barrier that this node needs for itself is due.
+func (t *tree) scheduleOwnBarriers(now time.Duration, state *channel, isPeriodicDue bool) (isDue bool) {
+	route := &state.route
+	if state.isSuspended {
+		return isPeriodicDue && now-state.lastBarrierAt >= suspendedBarrierInterval
+	}
+	isDue = isPeriodicDue || route.parent != nil && route.parent.isolatedAt == now
+	// More barriers would add to the load of an origin that lacks CPU time.
+	if interval := selectBarrierInterval(route.roundTrip); interval < barrierInterval && t.self.Role == topology.RoleEdge && now >= route.excusedUntil {
+		isDue = isDue || now >= route.nextBarrierAt
+		route.nextBarrierAt = t.schedule.findNextMultiple(now, interval)
+		t.setTimer(state, route.nextBarrierAt)
+	}
+	return isDue
 }
 
-func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *parent, result message) {
-	confirmation := result.confirmation
+func (t *tree) handleBarrierResults(now time.Duration, sender *parent, received message) {
+	sender.roundTrip = min(sender.roundTrip, now-received.barrierStart) // The handshake may have met a queue.
+	if received.barrierStart >= sender.lastPeriodicAt {
+		t.unansweredParents = slices.DeleteFunc(t.unansweredParents, func(other *parent) bool { return other == sender })
+	}
+	for _, result := range received.results {
+		state := t.channels[result.channel]
+		if state == nil {
+			continue
+		}
+		if sender.isFar() && result.Status != partlog.BarrierMoved && (sender.isRelay() || t.self.Role != topology.RoleEdge) {
+			result.Writer = "" // A direct subscription would need another far link, and carry the channel across it again.
+		}
+		t.handleBarrierResult(now, state, sender, received.barrierStart, result)
+		if result.Status == partlog.BarrierConfirmed && sender == state.route.parent {
+			state.upstream.addRoundTrip(now, now-received.barrierStart)
+			state.updateRoundTrip()
+		}
+	}
+}
+
+func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *parent, start time.Duration, result barrierResult) {
+	confirmation := result.Confirmation
 	state.observeQueueDelay(now, sender, confirmation)
 	switch confirmation.Status {
 	case partlog.BarrierUnavailable:
 		if !confirmation.HasOnlyHistory {
 			if confirmation.QueueDelay > 0 && sender == state.route.parent { // The edges must not suspect their relay either.
-				state.answerBarrierWaiters(result.barrierStart, confirmation)
+				t.answerBarrierWaiters(now, state, start, confirmation)
 			}
 			return
 		}
 	case partlog.BarrierMoved:
-		t.handleMoved(now, state, sender, result)
+		t.handleMoved(now, state, sender, start, confirmation)
 		return
 	}
-	state.answerBarrierWaiters(result.barrierStart, confirmation)
-	if result.barrierStart >= state.resultStart {
-		state.resultStart = result.barrierStart
+	t.answerBarrierWaiters(now, state, start, confirmation)
+	if start >= state.resultStart {
+		isFirst := state.resultStart == 0
+		state.resultStart = start
 		state.isBroadcasting = confirmation.Status != partlog.BarrierAbsent
 		if state.isSuspended != confirmation.IsSuspended || confirmation.IsSuspended {
 			state.isSuspended = confirmation.IsSuspended
@@ -143,17 +191,17 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 			t.discardWindow(state)
 			state.notifyWatchers()
 		}
-		if passed := (checkpoint{result.barrierStart, confirmation.Position, sender == state.route.parent}); confirmation.HasOnlyHistory {
+		if passed := (checkpoint{start, confirmation.Position, sender == state.route.parent}); confirmation.HasOnlyHistory {
 			state.route.recordHealth(passed)
-			t.subscribeUpstream(state)
+			t.subscribeUpstream(now, state)
 		} else {
-			t.applyResult(state, passed)
+			t.applyResult(now, state, passed)
 		}
-		if isAccessChanged { // Only now has the window lost the records to which the new access does not apply.
+		if isAccessChanged || isFirst { // Only now has the window lost the records to which the new access does not apply.
 			state.notifyWatchers()
 		}
 	}
-	t.handlePassedBarrier(state, passedProbe{sender, confirmation.Writer, result.barrierStart, now})
+	t.handlePassedBarrier(state, passedProbe{sender, confirmation.Writer, start, now, result.isCrossing})
 }
 
 // updateAccess applies what a barrier says of the channel's privacy. A writer that has only history may have been replaced,
@@ -166,7 +214,7 @@ func (c *channel) updateAccess(confirmation partlog.Confirmation) (isChanged boo
 }
 
 // applyResult updates a channel with the newest barrier that passed, from whichever parent.
-func (t *tree) applyResult(state *channel, passed checkpoint) {
+func (t *tree) applyResult(now time.Duration, state *channel, passed checkpoint) {
 	// Records that are late from the writer itself would be later still through a relay, at a cost to the writer.
 	if !state.isBroadcasting || !state.needsMedia() || state.route.hasParentWithRole(topology.RoleOrigin) {
 		state.route.recordHealth(passed)
@@ -184,7 +232,7 @@ func (t *tree) applyResult(state *channel, passed checkpoint) {
 			state.notifyWatchers()
 		}
 		state.checkpoints = appendBounded(state.checkpoints, passed, maxCheckpointCount)
-		t.subscribeUpstream(state)
+		t.subscribeUpstream(now, state)
 		if state.applyCheckpoints() {
 			state.notifyWatchers()
 		}
@@ -195,7 +243,7 @@ func (t *tree) applyResult(state *channel, passed checkpoint) {
 func (t *tree) discardWindow(state *channel) {
 	t.unsubscribeUpstream(state)
 	state.window, state.listings, state.checkpoints, state.windowEnd = nil, nil, nil, media.Position{}
-	state.lastPlayed = media.Position{}
+	state.lastPlayed, state.earlyPayloads = media.Position{}, nil
 }
 
 func (c *channel) recordWindowEnd(barrierStart time.Duration) {
@@ -208,23 +256,6 @@ func (r *route) recordHealth(satisfied checkpoint) {
 	if satisfied.isFromParent {
 		r.healthyAt = max(r.healthyAt, satisfied.start)
 	}
-}
-
-func (c *channel) answerBarrierWaiters(start time.Duration, confirmation partlog.Confirmation) {
-	if len(c.subscriptions) > maxOfferedEdgeCount {
-		confirmation.Writer = ""
-	}
-	c.barrierWaiters = slices.DeleteFunc(c.barrierWaiters, func(waiter barrierWaiter) bool {
-		if waiter.arrivedAt >= start {
-			return false
-		}
-		waiter.child.send(newBarrierResult(c.name, waiter.childStart, confirmation))
-		return true
-	})
-}
-
-func newBarrierResult(channel string, start time.Duration, confirmation partlog.Confirmation) message {
-	return message{messageType: typeBarrierResult, channel: channel, barrierStart: start, confirmation: confirmation}
 }
 
 // applyCheckpoints removes the checkpoints that the window has reached, and reports whether confirmedAt advanced.
@@ -240,22 +271,4 @@ func (c *channel) applyCheckpoints() (isAdvanced bool) {
 		return true
 	})
 	return isAdvanced
-}
-
-// startRootBarrier returns the function that sends a Source's results to the child that asked for a barrier. The
-// function may be called from any goroutine.
-func (t *tree) startRootBarrier(child link, request message) func(channel string, confirmation partlog.Confirmation) {
-	acceptsEdge := make(map[string]bool, len(request.queries))
-	for _, query := range request.queries {
-		acceptsEdge[query.channel] = t.canAcceptEdge(query.channel, subscriptionRequest{})
-	}
-	return func(channel string, confirmation partlog.Confirmation) {
-		if confirmation.Status != partlog.BarrierMoved {
-			confirmation.Writer = ""
-			if acceptsEdge[channel] {
-				confirmation.Writer = t.self.Name
-			}
-		}
-		child.send(newBarrierResult(channel, request.barrierStart, confirmation))
-	}
 }

@@ -23,9 +23,9 @@ const (
 
 // subscription is one child's interest in one channel.
 type subscription struct {
-	child     link
-	isEdge    bool
-	liveRungs media.RungSet
+	child            link
+	isEdge, hasLanes bool
+	liveRungs        media.RungSet
 	// deferredFetches are the payloads that the child asked for before this node had them.
 	deferredFetches []payloadID
 }
@@ -39,7 +39,7 @@ func (t *tree) handleChildMessage(now time.Duration, child link, received messag
 			state.removeSubscription(child)
 		}
 	case typeFetch:
-		t.answerFetch(child, received)
+		t.answerFetch(now, child, received)
 	case typeBarrierRequest:
 		t.addBarrierWaiters(now, child, received)
 		t.recordDemands(now, child, received)
@@ -62,12 +62,13 @@ func (t *tree) subscribeChild(now time.Duration, state *channel, child link, req
 		child.send(message{messageType: typeRefused, channel: state.name, skipCount: t.countRefusal(now, state)})
 		return
 	}
-	added := &subscription{child: child, isEdge: request.isEdge, liveRungs: liveRungs}
+	added := &subscription{child: child, isEdge: request.isEdge, hasLanes: request.hasLanes, liveRungs: liveRungs}
 	state.subscriptions = append(state.subscriptions, added)
 	startIndex, _ := state.window.Search(request.knownStart)
 	endIndex, _ := state.window.Search(request.knownEnd)
-	added.forward(state, slices.Concat(state.window[:startIndex], state.window[endIndex:]), false)
-	t.subscribeUpstream(state)
+	added.sendHeaders(state, slices.Concat(state.window[:startIndex], state.window[endIndex:]))
+	t.updateLiveRungs(now, state)
+	t.subscribeUpstream(now, state)
 }
 
 // countRefusal returns the number of relays that a refused edge should skip. A crowd of edges, which all ask the same
@@ -99,7 +100,7 @@ func (t *tree) canAcceptEdge(channelName string, request subscriptionRequest) bo
 		limit = 2 * t.relayDegree()
 	case !t.isRoot():
 		limit = t.relayDegree()
-	case request.isFallback && len(t.directory.ListNodes(topology.RoleRelay)) == 0:
+	case request.isFallback && !t.hasRelays():
 		return true
 	case request.isFallback:
 		limit += maxFallbackEdgeCount
@@ -114,42 +115,84 @@ func (t *tree) canAcceptEdge(channelName string, request subscriptionRequest) bo
 	return limit > 0
 }
 
-// forward sends newly added records to the child, and the payloads of its deferred fetches that have arrived.
-func (s *subscription) forward(state *channel, added []*media.Record, isLive bool) {
-	switch {
-	case isLive:
-		for _, record := range added {
-			s.child.send(newRecordMessage(state.name, record, s.liveRungs))
-		}
-	case len(added) > 0:
-		s.child.send(message{messageType: typeHeaders, channel: state.name, records: added})
+// forwardRecords sends newly added records to each child, and the payloads of its deferred fetches that have arrived.
+func (c *channel) forwardRecords(added []*media.Record, isLive bool) {
+	if len(c.subscriptions) == 0 {
+		return
 	}
-	s.deferredFetches = slices.DeleteFunc(s.deferredFetches, func(payload payloadID) bool {
-		record := state.window.FindRecord(payload.position)
-		if record == nil || record.MissingRungs()&payload.rungs != 0 {
-			return false
+	if isLive {
+		for _, record := range added {
+			c.pushRecord(record)
 		}
-		if !isLive || !slices.Contains(added, record) || payload.rungs&^s.liveRungs != 0 {
-			s.child.send(newRecordMessage(state.name, record, payload.rungs))
+	}
+	for _, subscription := range c.subscriptions {
+		if !isLive {
+			subscription.sendHeaders(c, added)
 		}
-		return true
-	})
+		subscription.sendDeferredPayloads(c)
+	}
 }
 
-func (t *tree) answerFetch(child link, request message) {
+// pushRecord sends a record with the live rungs that may share its message, and defers the others.
+func (c *channel) pushRecord(record *media.Record) {
+	pushed := message{messageType: typeRecord, channel: c.name, records: []*media.Record{record}, shedRungs: c.getShedRungs()}
+	if header := c.window.abbreviate(&record.Header); header != nil {
+		pushed.records[0], pushed.isAbbreviated = &media.Record{Header: *header, Payload: record.Payload, OmittedRungs: record.OmittedRungs}, true
+	}
+	missingRungs, allRungs := record.MissingRungs(), (&media.Record{Header: record.Header}).MissingRungs()
+	for _, s := range c.subscriptions {
+		rungs := s.liveRungs & allRungs &^ (missingRungs & pushed.shedRungs)
+		if pushed.promisedRungs = rungs; !s.hasLanes {
+			pushed.promisedRungs &= missingRungs
+		}
+		pushed.payload.rungs = rungs &^ pushed.promisedRungs
+		s.child.send(pushed)
+		for rung := range splitRungs(pushed.promisedRungs, true) {
+			s.deferredFetches = appendBounded(s.deferredFetches, payloadID{record.Position, rung}, maxDeferredFetchCount)
+		}
+	}
+}
+
+func (s *subscription) sendHeaders(state *channel, records []*media.Record) {
+	if len(records) > 0 {
+		s.child.send(message{messageType: typeHeaders, channel: state.name, records: records})
+	}
+}
+
+// sendDeferredPayloads sends each deferred rung that has arrived, so that none waits for a higher one.
+func (s *subscription) sendDeferredPayloads(state *channel) {
+	remaining := s.deferredFetches[:0]
+	for _, payload := range s.deferredFetches {
+		if record := state.window.FindRecord(payload.position); record != nil {
+			for rungs := range splitRungs(payload.rungs&^record.MissingRungs(), s.hasLanes) {
+				s.child.send(message{
+					messageType: typePayload, channel: state.name, records: []*media.Record{record}, payload: payloadID{rungs: rungs}, lane: selectLane(rungs, s.hasLanes),
+				})
+			}
+			payload.rungs &= record.MissingRungs()
+		}
+		if payload.rungs != 0 {
+			remaining = append(remaining, payload)
+		}
+	}
+	s.deferredFetches = remaining
+}
+
+func (t *tree) answerFetch(now time.Duration, child link, request message) {
 	if state := t.channels[request.channel]; state != nil {
 		for _, subscription := range state.subscriptions {
 			if subscription.child != child {
 				continue
 			}
-			if subscription.liveRungs = request.liveRungs; request.payload.rungs != 0 {
+			subscription.liveRungs = request.liveRungs
+			if t.updateLiveRungs(now, state); request.payload.rungs != 0 {
 				subscription.deferredFetches = appendBounded(subscription.deferredFetches, request.payload, maxDeferredFetchCount)
-				subscription.forward(state, nil, false)
+				subscription.sendDeferredPayloads(state)
 				state.requestDeferredPayloads()
 			}
 		}
 	}
-	child.send(message{messageType: typeFetchDone, channel: request.channel})
+	child.send(message{messageType: typeFetchDone, channel: request.channel, lane: request.lane})
 }
 
 // requestDeferredPayloads fetches what the children are waiting for.

@@ -18,7 +18,7 @@ func TestAwaitedPayloadIsFetchedBeforePrefetches(t *testing.T) {
 		new(tree).requestRungs(1, state, lowestRung, state.window[index].Position)
 	}
 	for _, index := range []int{0, 10, 30, 1} {
-		next := state.findUnsentFetch()
+		next := state.findUnsentFetch(new(parent))
 		require.Equal(t, state.window[index].Position, next.position)
 		next.isSent = true
 	}

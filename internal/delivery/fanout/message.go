@@ -5,15 +5,17 @@ import (
 	"math"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
 	"vaselka/internal/partlog"
 	"vaselka/internal/transport/wire"
 )
 
-// A child has two connections to a parent, so that a barrier never waits behind media.
 const (
-	mediaService   = "fanout-media"
+	mediaService = "fanout-media"
+	// barrierService carries the barriers of a near link while they are isolated from its media.
 	barrierService = "fanout-barrier"
 )
 
@@ -24,49 +26,73 @@ const (
 	// typeFetch asks for some rungs, or none, of a record whose header the child has. It also sets the live rungs.
 	typeFetch
 	typeBarrierRequest
+	// typeJoin has a joinRequest. It belongs to the bundle, and also travels from the parent to the child.
+	typeJoin
 )
 
 // Messages from a parent to its child.
 const (
-	// typeHeaders carries records without their payloads.
+	// typeHeaders carries records without their payloads. It is compressed, so that a window fits TCP's initial congestion window.
 	typeHeaders wire.MessageType = iota + 16
+	// typeRecord pushes a new record, with none, some or all of its rungs.
 	typeRecord
-	// typeFetchDone follows the record that answers a fetch. If the parent lacks that record, it sends typeFetchDone
-	// alone, and the record when it arrives.
+	// typeFetchDone follows the typePayload that answers a fetch. If the parent lacks that payload, it sends typeFetchDone
+	// alone, and the payload when it arrives.
 	typeFetchDone
 	// typeRefused answers a subscription that exceeds the parent's degree bound.
 	typeRefused
 	// typeWithdrawn ends the subscriptions at an origin that is no longer the channel's writer.
 	typeWithdrawn
 	typeBarrierResult
-	// typePartialRecord is a record without some rungs. Only a child that has left rungs out receives it.
-	typePartialRecord
+	// typePayload carries rungs of a record without its header.
+	typePayload
 )
+
+// maxHeadersSize bounds the uncompressed body of typeHeaders.
+const maxHeadersSize = 64 << 20
 
 // message is the union of the protocol's messages. Each field names the types that use it.
 type message struct {
 	messageType wire.MessageType
-	// channel is set in every type except typeBarrierRequest.
+	// channel is set in every type except those of barriers.
 	channel string
+	// lane carries a parent's message. In typeFetch, it is the lane for the answer.
+	lane int
 	// request is set in typeSubscribe.
 	request subscriptionRequest
 	// liveRungs is set in typeSubscribe and typeFetch. The parent pushes these rungs of each new record.
 	liveRungs media.RungSet
-	// payload is set in typeFetch. Its rungs are also those to send in typePartialRecord.
+	// payload is set in typeFetch and typePayload. Its rungs are also those to send in typeRecord.
 	payload payloadID
 	// skipCount is set in typeRefused. It is the number of further relays that earlier refused edges will fill.
 	skipCount int
-	// omittedRungs is encode's result for the rungs that a record leaves out.
+	// omittedRungs is encode's result for the rungs that typeRecord or typePayload leaves out.
 	omittedRungs media.RungSet
-	// records is set in typeHeaders, and has one element in typeRecord and typePartialRecord.
+	// promisedRungs, in typeRecord, will follow unasked. shedRungs are those that the parent does not receive in time.
+	promisedRungs, shedRungs media.RungSet
+	// isAbbreviated reports that the header of typeRecord needs Window.expand.
+	isAbbreviated bool
+	// records is set in typeHeaders, and has one element in typeRecord, and in typePayload until it is encoded.
 	records []*media.Record
+	// timeline and payloadBytes are set in a decoded typePayload.
+	timeline     media.TimelineID
+	payloadBytes []byte
 	// barrierStart is set in typeBarrierRequest and echoed in typeBarrierResult. It is a reading of the child's
 	// monotonic clock, so the child keeps no state per barrier.
 	barrierStart time.Duration
-	// queries is set in typeBarrierRequest.
-	queries []barrierQuery
-	// confirmation is set in typeBarrierResult.
-	confirmation partlog.Confirmation
+	// queries is set in typeBarrierRequest. isIsolated selects its connection, and is not encoded.
+	queries    []barrierQuery
+	isIsolated bool
+	// results is set in typeBarrierResult.
+	results []barrierResult
+}
+
+// barrierResult answers a barrierQuery.
+type barrierResult struct {
+	channel string
+	partlog.Confirmation
+	// isCrossing reports that the relay receives the channel over a far link.
+	isCrossing bool
 }
 
 // barrierQuery is one channel of a barrier.
@@ -81,21 +107,8 @@ type subscriptionRequest struct {
 	// isFallback is set by an edge that turns to an origin because no relay passed its barriers.
 	isFallback bool
 	isEdge     bool
-}
-
-func (m *message) isRecord() bool {
-	return m.messageType == typeRecord || m.messageType == typePartialRecord
-}
-
-// newRecordMessage returns the message that carries the given rungs of record.
-func newRecordMessage(channel string, record *media.Record, rungs media.RungSet) message {
-	sent := message{messageType: typeRecord, channel: channel, records: []*media.Record{record}, payload: payloadID{rungs: rungs}}
-	if rungs != media.AllRungs {
-		sent.messageType = typePartialRecord
-	} else if !record.HasPayload() {
-		sent.messageType = typeHeaders
-	}
-	return sent
+	// hasLanes asks for each rung's payloads in their own lane.
+	hasLanes bool
 }
 
 // visitFields defines the encoding of everything but messageType and a record's payload.
@@ -105,12 +118,23 @@ func (m *message) visitFields(f *codec.Fields) {
 	codec.Uint(f, 3, &m.omittedRungs)
 	codec.Int(f, 4, &m.barrierStart)
 	codec.List(f, 5, &m.queries, (*barrierQuery).visitFields)
-	f.Message(6, m.confirmation.VisitFields)
+	codec.List(f, 6, &m.results, (*barrierResult).visitFields)
 	f.Message(7, m.request.visitFields)
 	codec.Uint(f, 8, &m.liveRungs)
 	f.Message(9, m.payload.position.VisitFields)
 	codec.Uint(f, 10, &m.payload.rungs)
 	codec.Bounded(f, 11, &m.skipCount, math.MaxInt32)
+	codec.Bounded(f, 12, &m.lane, laneCount-1)
+	codec.Uint(f, 13, &m.promisedRungs)
+	codec.Uint(f, 14, &m.shedRungs)
+	f.Bool(15, &m.isAbbreviated)
+	codec.Uint(f, 16, &m.timeline)
+}
+
+func (r *barrierResult) visitFields(f *codec.Fields) {
+	codec.Text(f, 1, &r.channel)
+	f.Message(2, r.VisitFields)
+	f.Bool(3, &r.isCrossing)
 }
 
 func (q *barrierQuery) visitFields(f *codec.Fields) {
@@ -124,33 +148,56 @@ func (r *subscriptionRequest) visitFields(f *codec.Fields) {
 	f.Message(2, r.knownEnd.VisitFields)
 	f.Bool(3, &r.isFallback)
 	f.Bool(4, &r.isEdge)
+	f.Bool(5, &r.hasLanes)
 }
 
 // encode returns the slices of the message's body. A record's payload is not copied.
 func (m *message) encode() [][]byte {
-	if !m.isRecord() {
-		return [][]byte{codec.Marshal(make([]byte, 0, 96), m.visitFields)}
+	switch {
+	case m.messageType == typeHeaders:
+		return [][]byte{s2.EncodeBetter(nil, codec.Marshal(nil, m.visitFields))}
+	case len(m.records) != 1 || m.messageType != typeRecord && m.messageType != typePayload:
+		return [][]byte{codec.Marshal(make([]byte, 0, 64*(1+len(m.queries)+len(m.results))), m.visitFields)}
 	}
-	sent, parts := *m, [][]byte{m.records[0].Payload}
-	if m.messageType == typePartialRecord {
-		parts, sent.omittedRungs = m.records[0].SelectPayload(m.payload.rungs)
+	sent, record := *m, m.records[0]
+	parts, omittedRungs := record.SelectPayload(m.payload.rungs)
+	sent.omittedRungs = omittedRungs
+	size := record.EstimateEncodedSize()
+	if m.messageType == typePayload {
+		sent.records, sent.payload.position, sent.timeline, size = nil, record.Position, record.Timeline, 64+len(m.channel)
 	}
-	return append([][]byte{codec.Marshal(make([]byte, 0, m.records[0].EstimateEncodedSize()), sent.visitFields)}, parts...)
+	return append([][]byte{codec.Marshal(make([]byte, 0, size), sent.visitFields)}, parts...)
 }
 
-// decodeMessage also verifies the checksums of a record's payload, which aliases the received body.
+// decodeMessage also verifies the checksums of typeRecord. A payload aliases the received body.
 func decodeMessage(received wire.Message) (message, error) {
 	decoded := message{messageType: received.Type}
-	payload, err := codec.Unmarshal(received.Body, decoded.visitFields)
-	switch {
-	case err != nil || !decoded.isRecord():
-	case len(decoded.records) != 1:
-		err = fmt.Errorf("it has %d records, expected 1", len(decoded.records))
-	default:
-		err = decoded.records[0].AttachPayload(payload, decoded.omittedRungs)
-	}
-	if err != nil {
+	if err := decoded.decodeBody(received.Body); err != nil {
 		return message{}, fmt.Errorf("fan-out message of type %d for channel %q: %w", received.Type, decoded.channel, err)
 	}
 	return decoded, nil
+}
+
+func (m *message) decodeBody(body []byte) (err error) {
+	if m.messageType == typeHeaders {
+		if size, _ := s2.DecodedLen(body); size > maxHeadersSize { // Decode reports an invalid length.
+			return fmt.Errorf("it expands to %d bytes, expected at most %d", size, maxHeadersSize)
+		}
+		if body, err = s2.Decode(nil, body); err != nil {
+			return err
+		}
+	}
+	payload, err := codec.Unmarshal(body, m.visitFields)
+	switch {
+	case err != nil:
+		return err
+	case m.messageType == typePayload:
+		m.payloadBytes = payload
+	case m.messageType != typeRecord:
+	case len(m.records) != 1:
+		return fmt.Errorf("it has %d records, expected 1", len(m.records))
+	default:
+		return m.records[0].AttachPayload(payload, m.omittedRungs)
+	}
+	return nil
 }

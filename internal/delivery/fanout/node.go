@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -48,10 +47,15 @@ type Config struct {
 type Node struct {
 	config Config
 	epoch  time.Time
-	wake   chan struct{}
+	// farChildren maps the ID of a bundle to its *farChild.
+	farChildren sync.Map
+	bbrWarning  sync.Once
 
 	mutex sync.Mutex
 	tree  tree
+	// timer is set while Run runs, and expires at timerAt.
+	timer                  *time.Timer
+	timerAt, lastAdvanceAt time.Duration
 }
 
 // ChannelStatus describes a node's place in the tree of one channel.
@@ -66,7 +70,7 @@ type ChannelStatus struct {
 // NewNode returns a node that is idle until Run is called.
 func NewNode(config Config) *Node {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	node := &Node{config: config, epoch: time.Now().Add(-time.Minute), wake: make(chan struct{}, 1)}
+	node := &Node{config: config, epoch: time.Now().Add(-time.Minute)}
 	node.tree = newTree(config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), node.connect)
 	return node
 }
@@ -83,51 +87,46 @@ func newTree(config Config, random *rand.Rand, connect func(*parent) link) tree 
 		memoryBudget:      config.MemoryBudget,
 		random:            random,
 		metrics:           newMetrics(config.Registerer),
+		logger:            cmp.Or(config.Logger, slog.Default()),
 		connect:           connect,
+		nearAddresses:     map[string]bool{},
 		channels:          map[string]*channel{},
 		parents:           map[string]*parent{},
 	}
 }
 
-// update runs one step of the protocol, and wakes Run if the step made a timer due earlier.
+// update runs one step of the protocol, and sets the timer to the time at which the next is due.
 func (n *Node) update(step func(tree *tree, now time.Duration)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	previousWake := n.tree.nextWake()
-	step(&n.tree, time.Since(n.epoch))
-	if n.tree.nextWake() < previousWake {
-		select {
-		case n.wake <- struct{}{}:
-		default:
-		}
+	now := time.Since(n.epoch)
+	step(&n.tree, now)
+	if wakeAt := max(n.tree.nextWake(), n.lastAdvanceAt+minAdvanceInterval); n.timer != nil && wakeAt != n.timerAt {
+		n.timerAt = wakeAt
+		n.timer.Reset(wakeAt - time.Since(n.epoch))
 	}
+}
+
+func (n *Node) handleTimer() {
+	n.update(func(tree *tree, now time.Duration) {
+		if n.timer != nil && now >= n.timerAt {
+			tree.advance(now)
+			n.lastAdvanceAt, n.timerAt = now, 0
+		}
+	})
 }
 
 // Run drives the node's timers until ctx ends, and then closes its links to parents.
 func (n *Node) Run(ctx context.Context) {
-	defer n.update(func(tree *tree, now time.Duration) {
+	n.update(func(*tree, time.Duration) { n.timer, n.timerAt = time.AfterFunc(0, n.handleTimer), 0 })
+	<-ctx.Done()
+	n.update(func(tree *tree, now time.Duration) {
+		n.timer.Stop()
+		n.timer = nil
 		for _, known := range tree.parents {
 			tree.handleParentFailure(now, known)
 		}
 	})
-	timer := time.NewTimer(math.MaxInt64)
-	defer timer.Stop()
-	var lastAdvanceAt time.Duration
-	for {
-		n.update(func(tree *tree, now time.Duration) {
-			if now >= max(tree.nextWake(), lastAdvanceAt+minAdvanceInterval) {
-				tree.advance(now)
-				lastAdvanceAt = now
-			}
-			timer.Reset(max(tree.nextWake(), lastAdvanceAt+minAdvanceInterval) - now)
-		})
-		select {
-		case <-ctx.Done():
-			return
-		case <-n.wake:
-		case <-timer.C:
-		}
-	}
 }
 
 // Drain returns when no child subscribes to this node, or when ctx ends. Edges leave a relay once the directory
@@ -170,7 +169,9 @@ func (n *Node) buildView(state *channel) View {
 	}
 	view.UpstreamDelay = state.upstream.getEstimate()
 	view.RequiresToken, view.IsDeleted = state.requiresToken, state.isDeleted
-	if !state.isAbsent {
+	view.ShedRungs = state.getShedRungs()
+	// Only a barrier tells whose records an early subscription has delivered, and who may see them.
+	if !state.isAbsent && (state.resultStart > 0 || n.tree.isRoot()) {
 		view.Window = state.window
 	}
 	if last := view.Window.Last(); last != nil && last.Kind == media.KindEnd {

@@ -8,7 +8,6 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
-	"vaselka/internal/partlog"
 )
 
 // idleParentTimeout closes the link to a parent that has been sent no barrier.
@@ -20,12 +19,24 @@ type parent struct {
 	// link is nil after a failure. The entry then only delays the next attempt.
 	link       link
 	lastUsedAt time.Duration
-	fetchCount int
+	// roundTrip is the least that was measured on the link, or 0 until it is connected. hasLanes reports that it was far then.
+	roundTrip time.Duration
+	hasLanes  bool
+	// isOnlyStandby reports that no channel has used the link yet.
+	isOnlyStandby bool
+	// lastPeriodicAt is the start of the last periodic barrier that was sent for a subscription.
+	lastPeriodicAt time.Duration
+	// Barriers have their own connection from isolatedAt to isolatedUntil.
+	isolatedAt, isolatedUntil time.Duration
+	// fetchCounts holds the unanswered fetches of each lane.
+	fetchCounts [laneCount]int
 	// backfillQueue holds the channels that may lack payloads, which take turns.
 	backfillQueue []*channel
 }
 
 func (p *parent) isRelay() bool { return p.node.Role == topology.RoleRelay }
+
+func (t *tree) hasRelays() bool { return len(t.directory.ListNodes(topology.RoleRelay)) > 0 }
 
 // findNode looks a name up among the roles that can be a parent.
 func (t *tree) findNode(name string) (topology.Node, bool) {
@@ -61,7 +72,7 @@ func (t *tree) useParent(now time.Duration, node topology.Node) *parent {
 		used.link = t.connect(used)
 		t.parents[node.Name] = used
 	}
-	used.lastUsedAt = now
+	used.lastUsedAt, used.isOnlyStandby = now, false
 	return used
 }
 
@@ -87,6 +98,9 @@ func (t *tree) handleParentFailure(now time.Duration, failed *parent) {
 	failed.link.close()
 	failed.link, failed.lastUsedAt, failed.backfillQueue = nil, now, nil
 	for _, state := range t.channelList {
+		if state.route.subscribedTo == failed {
+			state.route.subscribedTo = nil
+		}
 		switch {
 		case state.route.parent == failed:
 			if t.abandonParent(now, state); failed.isRelay() {
@@ -103,62 +117,75 @@ func (t *tree) handleParentMessage(now time.Duration, sender *parent, received m
 	if sender.link == nil {
 		return
 	}
-	if received.messageType == typeFetchDone {
-		sender.fetchCount--
+	switch received.messageType {
+	case typeFetchDone:
+		sender.fetchCounts[received.lane]--
 		sender.fetchPayloads()
+		return
+	case typeBarrierResult:
+		t.handleBarrierResults(now, sender, received)
 		return
 	}
 	state := t.channels[received.channel]
-	if state == nil {
-		return
-	}
-	if received.messageType == typeBarrierResult {
-		t.handleBarrierResult(now, state, sender, received)
-		if received.confirmation.Status == partlog.BarrierConfirmed && sender == state.route.parent {
-			state.upstream.addRoundTrip(now, now-received.barrierStart)
-		}
-		return
-	}
-	if state.route.parent != sender || !state.route.isSubscribed {
+	if state == nil || state.route.subscribedTo != sender {
 		return
 	}
 	received.records = slices.DeleteFunc(received.records, state.isOfDeletedChannel)
-	state.window.shareLadder(received.records)
-	switch received.messageType {
-	case typeHeaders:
+	switch messageType := received.messageType; {
+	case messageType == typeHeaders:
+		state.window.shareLadder(received.records)
 		t.addRecords(state, received.records, false)
+		t.attachEarlyPayloads(now, state)
 		state.requestNewestPayloads()
 		state.requestDeferredPayloads()
-	case typeRecord, typePartialRecord:
-		t.addRecords(state, received.records, true)
-	case typeRefused:
+	case messageType == typeRecord && len(received.records) == 1:
+		t.handleRecord(now, state, received)
+	case messageType == typePayload:
+		t.handlePayload(now, state, received)
+	case messageType != typeRefused && messageType != typeWithdrawn:
+	case state.route.parent == nil:
+		state.route.subscribedTo, state.route.isEarlySubscriptionRefused = nil, true
+	case messageType == typeRefused:
 		t.handleRefusal(now, state, received.skipCount)
-	case typeWithdrawn:
+	default:
 		t.dropParent(now, state)
 	}
 }
 
 // subscribeUpstream subscribes at the channel's parent, if it has one and needs to.
-func (t *tree) subscribeUpstream(state *channel) {
-	route := &state.route
-	if route.parent == nil || route.isSubscribed || !state.isBroadcasting || !state.needsMedia() {
-		return
+func (t *tree) subscribeUpstream(now time.Duration, state *channel) {
+	if route := &state.route; route.parent != nil && route.subscribedTo == nil && state.isBroadcasting && state.needsMedia() {
+		t.sendSubscription(now, state, route.parent)
 	}
-	request := subscriptionRequest{isEdge: t.self.Role == topology.RoleEdge, isFallback: route.isFallback}
+}
+
+// subscribeEarly makes a new channel subscribe at a far node together with the probe, which saves its first viewer a round trip.
+func (t *tree) subscribeEarly(now time.Duration, state *channel) {
+	route, probed := &state.route, state.search.lastProbed
+	isFirstChoice := probed.isRelay() || t.self.Role != topology.RoleEdge || !t.hasRelays()
+	if route.parent == nil && route.subscribedTo == nil && !route.isEarlySubscriptionRefused && state.resultStart == 0 && state.needsMedia() &&
+		probed.isFar() && isFirstChoice {
+		t.sendSubscription(now, state, probed)
+	}
+}
+
+func (t *tree) sendSubscription(now time.Duration, state *channel, target *parent) {
+	isEdge := t.self.Role == topology.RoleEdge
+	request := subscriptionRequest{isEdge: isEdge, isFallback: state.route.isFallback || isEdge && state.route.parent == nil && !target.isRelay(), hasLanes: target.hasLanes}
 	if listed, _ := media.SelectListedRecords(state.window); len(listed) > 0 {
 		last := listed[len(listed)-1]
 		request.knownStart, request.knownEnd = listed[0].Position, media.Position{Sequence: last.Sequence, Part: last.Part + 1}
 	}
-	route.isSubscribed, state.fetches = true, nil
-	route.parent.link.send(message{messageType: typeSubscribe, channel: state.name, request: request, liveRungs: state.liveRungs})
+	state.route.subscribedTo, state.fetches = target, nil
+	state.liveRungs = t.selectLiveRungs(now, state)
+	target.link.send(message{messageType: typeSubscribe, channel: state.name, request: request, liveRungs: state.liveRungs})
 	state.requestNewestPayloads()
 	state.requestDeferredPayloads()
 }
 
 func (t *tree) unsubscribeUpstream(state *channel) {
-	route := &state.route
-	if route.isSubscribed && route.parent.link != nil {
-		route.parent.link.send(message{messageType: typeUnsubscribe, channel: state.name})
+	if source := state.route.subscribedTo; source != nil {
+		source.link.send(message{messageType: typeUnsubscribe, channel: state.name})
 	}
-	route.isSubscribed = false
+	state.route.subscribedTo = nil
 }

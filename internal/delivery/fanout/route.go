@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 )
 
@@ -15,6 +16,7 @@ const (
 	// maxStaleBackoff limits the doubling of staleAfter for an edge that changes parent repeatedly. The fault is then
 	// its own load or link, and each change costs more traffic.
 	maxStaleBackoff = 3
+	maxRoundTrip    = 500 * time.Millisecond
 	// queueDelayFactor is the number of queues in which a barrier waits.
 	queueDelayFactor = 10
 )
@@ -27,8 +29,8 @@ const (
 	routeSearching routeState = iota
 	// routeStable has a parent that passes its barriers.
 	routeStable
-	// routeRelocating has a working parent that it should leave: a draining relay, an origin of last resort, or a
-	// relay whose writer has room. It probes slowly, and adopts only a better node.
+	// routeRelocating has a working parent that it should leave: a draining relay, an origin of last resort, a
+	// relay whose writer has room, or one that may duplicate a far link's traffic. It probes slowly, and adopts only a better node.
 	routeRelocating
 	// routeSuspect has a parent that passed no barrier for staleAfter, and probes as routeSearching does.
 	routeSuspect
@@ -40,9 +42,15 @@ const (
 // route is a channel's attachment to its parent. Each change of parent starts a new one.
 type route struct {
 	// parent receives the periodic barriers. It is nil in routeSearching.
-	parent       *parent
-	startedAt    time.Duration
-	isSubscribed bool
+	parent    *parent
+	startedAt time.Duration
+	// subscribedTo is parent or nil. In routeSearching, it can be a far node that has not answered its probe yet.
+	subscribedTo               *parent
+	isEarlySubscriptionRefused bool
+	// parentShedRungs is from the newest pushed record.
+	parentShedRungs media.RungSet
+	// roundTrip is the least time that a barrier takes. nextBarrierAt is used only if that shortens the interval.
+	roundTrip, nextBarrierAt time.Duration
 	// isFallback reports that an edge uses an origin only because no relay passed.
 	isFallback bool
 	// healthyAt is the start of the newest barrier that parent itself passed, and delivered the records for. A probe
@@ -53,6 +61,10 @@ type route struct {
 	staleBackoff int
 	// offeredWriter is the origin that, according to an edge's relay, has room for a direct subscription.
 	offeredWriter string
+	// isCrossing reports that an edge's relay receives the channel over a far link. The edge then moves to firstRelay if that
+	// does too, so that the channel crosses once.
+	isCrossing bool
+	firstRelay string
 	// replacement is set in routeReplacing.
 	replacement *passedProbe
 }
@@ -62,6 +74,7 @@ type passedProbe struct {
 	sender              *parent
 	offeredWriter       string
 	startedAt, passedAt time.Duration
+	isCrossing          bool
 }
 
 func (r *route) state(now time.Duration) routeState {
@@ -72,7 +85,7 @@ func (r *route) state(now time.Duration) routeState {
 		return routeReplacing
 	case isSuspect:
 		return routeSuspect
-	case r.needsAnotherRelay() || r.offeredWriter != "":
+	case r.needsAnotherRelay() || r.offeredWriter != "" || r.isCrossing:
 		return routeRelocating
 	}
 	return routeStable
@@ -83,7 +96,14 @@ func (r *route) outageStart() time.Duration {
 	if r.parent == nil {
 		return r.startedAt
 	}
-	return max(r.healthyAt+staleAfter, r.startedAt+staleAfter<<r.staleBackoff, r.excusedUntil)
+	// The second round trip is that of a retransmission.
+	timeout := max(staleAfter, 2*r.roundTrip+selectBarrierInterval(r.roundTrip)+barrierInterval/2)
+	return max(r.healthyAt+timeout, r.startedAt+timeout<<r.staleBackoff, r.excusedUntil)
+}
+
+// updateRoundTrip limits the estimate to the longest round trip with which an edge can be current. A slower parent is faulty.
+func (c *channel) updateRoundTrip() {
+	c.route.roundTrip = min(max(2*c.upstream.getEstimate(), c.route.parent.roundTrip), maxRoundTrip)
 }
 
 // isSlowerThan reports that the parent has not passed the barrier that another node has. If it has, the delay is this node's or the
@@ -143,7 +163,7 @@ func (t *tree) handlePassedBarrier(state *channel, passed passedProbe) {
 		return
 	case passed.sender == route.parent:
 		if isRelay {
-			route.offeredWriter = passed.offeredWriter
+			route.offeredWriter, route.isCrossing = passed.offeredWriter, passed.isCrossing
 		}
 		return
 	}
@@ -153,7 +173,7 @@ func (t *tree) handlePassedBarrier(state *channel, passed passedProbe) {
 		isAdopted = true
 	case routeStable:
 	case routeRelocating:
-		isAdopted = isAdopted || isRelay && route.needsAnotherRelay()
+		isAdopted = isAdopted || isRelay && route.needsAnotherRelay() || passed.isCrossing && passed.sender.node.Name == route.firstRelay
 	case routeSuspect:
 		isAdopted = isAdopted || !route.parent.isRelay() && route.isSlowerThan(&passed)
 		route.replacement = &passed
@@ -169,20 +189,25 @@ func (t *tree) handlePassedBarrier(state *channel, passed passedProbe) {
 }
 
 // handleMoved follows an origin's referral to the channel's writer.
-func (t *tree) handleMoved(now time.Duration, state *channel, sender *parent, result message) {
-	if sender == state.route.parent && result.barrierStart >= state.route.startedAt {
+func (t *tree) handleMoved(now time.Duration, state *channel, sender *parent, start time.Duration, referral partlog.Confirmation) {
+	if sender == state.route.parent && start >= state.route.startedAt {
 		t.dropParent(now, state)
+	} else if state.route.parent == nil && sender == state.route.subscribedTo {
+		t.unsubscribeUpstream(state)
 	}
-	if writer := result.confirmation.Writer; writer != state.search.writerHint {
+	if writer := referral.Writer; writer != state.search.writerHint {
 		state.search.writerHint = writer
 		t.probeAt(now, state)
-		t.prepareDirectSubscriptions(now, state, result.confirmation)
+		t.prepareDirectSubscriptions(now, state, sender, referral)
 	}
 }
 
 // prepareDirectSubscriptions overlaps two handshakes with a new writer. A relay passes the referral on to the few edges
 // that wait for it, and they connect while the relay does.
-func (t *tree) prepareDirectSubscriptions(now time.Duration, state *channel, referral partlog.Confirmation) {
+func (t *tree) prepareDirectSubscriptions(now time.Duration, state *channel, sender *parent, referral partlog.Confirmation) {
+	if sender.isFar() {
+		return
+	}
 	if t.self.Role == topology.RoleEdge {
 		for _, writer := range t.selectOfferedWriter(now, state, referral.Writer) {
 			t.useParent(now, writer)
@@ -190,14 +215,14 @@ func (t *tree) prepareDirectSubscriptions(now time.Duration, state *channel, ref
 	}
 	var edges []link
 	for _, waiter := range state.barrierWaiters {
-		if !slices.Contains(edges, waiter.child) {
-			if edges = append(edges, waiter.child); len(edges) > maxOfferedEdgeCount {
+		if !slices.Contains(edges, waiter.answer.child) {
+			if edges = append(edges, waiter.answer.child); len(edges) > maxOfferedEdgeCount {
 				return
 			}
 		}
 	}
 	for _, edge := range edges {
-		edge.send(newBarrierResult(state.name, 0, referral))
+		edge.send(message{messageType: typeBarrierResult, results: []barrierResult{{channel: state.name, Confirmation: referral}}})
 	}
 }
 
@@ -225,8 +250,14 @@ func (t *tree) adoptParent(now time.Duration, state *channel, passed passedProbe
 	if route.hasParentWithRole(topology.RoleOrigin) && !route.isFallback {
 		state.search.avoid(now, route.parent)
 	}
+	early := route.subscribedTo
+	if early == passed.sender && route.parent == nil {
+		route.subscribedTo = nil
+	} else {
+		early = nil
+	}
 	t.dropParent(now, state)
-	route.parent = passed.sender
+	route.parent, route.subscribedTo = passed.sender, early
 	if t.self.Role == topology.RoleEdge {
 		if offered := t.selectOfferedWriter(now, state, passed.offeredWriter); len(offered) > 0 {
 			route.parent = t.useParent(now, offered[0])
@@ -234,8 +265,9 @@ func (t *tree) adoptParent(now time.Duration, state *channel, passed passedProbe
 			route.isFallback = !passed.sender.isRelay()
 		}
 	}
+	state.updateRoundTrip()
 	t.metrics.parentChangeCount.Inc()
-	t.subscribeUpstream(state)
+	t.subscribeUpstream(now, state)
 }
 
 // abandonParent drops a parent that failed or refused the channel, and avoids it for a while.

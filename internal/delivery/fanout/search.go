@@ -99,6 +99,13 @@ func (t *tree) selectRelocationProbes(now time.Duration, state *channel) (target
 	case state.route.state(now) != routeRelocating || now < state.search.nextRelocationAt:
 	case state.route.needsAnotherRelay():
 		targets = t.selectCandidate(now, state, topology.RoleRelay, &state.search.relayCursor)
+	case state.route.isCrossing:
+		state.search.nextRelocationAt = now + maxProbeInterval
+		// Refusals spread a large channel over several relays on purpose.
+		candidates := t.listCandidates(now, state, topology.RoleRelay)
+		if len(candidates) > 0 && candidates[0].Name != state.route.parent.node.Name && state.search.skippedRelayCount == 0 {
+			state.route.firstRelay, targets = candidates[0].Name, candidates[:1]
+		}
 	default:
 		targets = t.selectOfferedWriter(now, state, state.route.offeredWriter)
 	}
@@ -127,19 +134,25 @@ func (t *tree) selectNamedNode(now time.Duration, name string) []topology.Node {
 	return nil
 }
 
-// selectCandidate returns the next of the first few usable nodes of a role in the channel's rendezvous order, or none.
-// The order alternates zones, because a zone that is cut off would otherwise hold all candidates of some channels.
-func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.Role, cursor *int) []topology.Node {
+// listCandidates returns the usable nodes of a role in the channel's rendezvous order, with the parent. The order alternates
+// zones, because a zone that is cut off would otherwise hold all candidates of some channels.
+func (t *tree) listCandidates(now time.Duration, state *channel, role topology.Role) []topology.Node {
 	nodes := t.directory.ListNodes(role)
 	if len(nodes) == 0 && role == topology.RoleOrigin {
 		nodes = t.listRosterOrigins()
 	}
 	ranked := topology.RankNodes(state.name, nodes)
 	ranked = topology.InterleaveZones(ranked, func(node topology.Node) string { return node.Zone })
-	candidates := slices.DeleteFunc(ranked, func(node topology.Node) bool {
-		isParent := state.route.parent != nil && state.route.parent.node.Name == node.Name
+	return slices.DeleteFunc(ranked, func(node topology.Node) bool {
 		isUnsuitableRelay := role == topology.RoleRelay && (node.IsDraining || now < state.search.avoidUntil[node.Name])
-		return isParent || isUnsuitableRelay || !t.isReachable(now, node.Name)
+		return isUnsuitableRelay || !t.isReachable(now, node.Name)
+	})
+}
+
+// selectCandidate returns the next of the first few candidates other than the parent, or none.
+func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.Role, cursor *int) []topology.Node {
+	candidates := slices.DeleteFunc(t.listCandidates(now, state, role), func(node topology.Node) bool {
+		return state.route.parent != nil && state.route.parent.node.Name == node.Name
 	})
 	if len(candidates) == 0 {
 		return nil

@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -16,7 +15,6 @@ import (
 	"vaselka/internal/media"
 	"vaselka/internal/media/mediatest"
 	"vaselka/internal/partlog"
-	"vaselka/internal/transport/wire"
 )
 
 const simulatedChannel = "deals"
@@ -56,7 +54,10 @@ type simulator struct {
 	// handshakeDuration delays the first message of a connection. recordSendDuration is the time for which a record
 	// occupies its sender's link, which all of that node's messages share.
 	handshakeDuration, recordSendDuration time.Duration
-	connectionCount                       int
+	// isolationCount counts the connections for barriers alone, and connectionCount the links.
+	connectionCount, isolationCount int
+	// areEdgesIdle starts edges without a subscription.
+	areEdgesIdle bool
 }
 
 type simulatedNode struct {
@@ -64,9 +65,13 @@ type simulatedNode struct {
 	tree      tree
 	// pausedUntil delays the node's timers and input. The delays are added to the messages that it sends.
 	pausedUntil, mediaDelay, barrierDelay time.Duration
-	isDead                                bool
-	connections                           []*simulatedConnection
-	timerAt                               time.Duration
+	// roundTrip is added to that of each link of the node.
+	roundTrip time.Duration
+	// laneSendDurations holds the time for which a payload occupies its lane on the way to this node.
+	laneSendDurations [laneCount]time.Duration
+	isDead            bool
+	connections       []*simulatedConnection
+	timerAt           time.Duration
 	// linkIdleAt is the time at which the node's link has sent all queued records.
 	linkIdleAt, longestQueueDelay time.Duration
 
@@ -100,7 +105,8 @@ func (s *simulator) startNode(self topology.Node, directEdgeLimit int) {
 	config := Config{Self: self, Directory: s.directory, ListRosterOrigins: func() []topology.Node { return s.roster }, DirectEdgeLimit: directEdgeLimit}
 	node.tree = newTree(config, s.random, node.connect)
 	s.nodes[self.Name] = node
-	if self.Role == topology.RoleEdge {
+	node.armTimer()
+	if self.Role == topology.RoleEdge && !s.areEdgesIdle {
 		node.schedule(s.now+s.drawDuration(barrierInterval), func() {
 			node.tree.addWatcher(s.now, simulatedChannel, &watcher{notify: node.checkView})
 			for index := range media.MaxRungCount {
@@ -220,7 +226,7 @@ func (n *simulatedNode) channel() *channel { return n.tree.channels[simulatedCha
 func (n *simulatedNode) parentName() string { return n.channel().route.parent.node.Name }
 
 func (n *simulatedNode) countRecord(record *media.Record) {
-	if n.receivedRecordCount[record.Position]++; n.receivedRecordCount[record.Position] == 1 {
+	if n.receivedRecordCount[record.Position]++; n.receivedRecordCount[record.Position] == 1 && int(record.Index) < len(n.simulator.commitTimes) {
 		n.longestDeliveryDelay = max(n.longestDeliveryDelay, n.simulator.now-n.simulator.commitTimes[record.Index])
 	}
 }
@@ -279,85 +285,4 @@ func (n *simulatedNode) kill() {
 	for _, connection := range n.connections {
 		connection.close()
 	}
-}
-
-func (n *simulatedNode) connect(target *parent) link {
-	s := n.simulator
-	connection := &simulatedConnection{child: n, parent: s.nodes[target.node.Name], entry: target}
-	connection.toChild = childEnd{connection}
-	connection.establishedAt = s.now + s.handshakeDuration
-	s.connectionCount++
-	n.connections = append(n.connections, connection)
-	connection.parent.connections = append(connection.parent.connections, connection)
-	if connection.parent.isDead {
-		connection.close()
-	}
-	return connection
-}
-
-// simulatedConnection is a link to a parent: two ordered streams in each direction.
-type simulatedConnection struct {
-	child, parent *simulatedNode
-	entry         *parent
-	toChild       childEnd
-	lastArrivalAt [2][2]time.Duration
-	establishedAt time.Duration
-	isClosed      bool
-}
-
-type childEnd struct{ *simulatedConnection }
-
-func (c *simulatedConnection) send(sent message) {
-	s := c.child.simulator
-	c.transmit(0, c.child, c.parent, sent, func(received message) {
-		if received.messageType != typeBarrierRequest || !c.parent.tree.isRoot() {
-			c.parent.tree.handleChildMessage(s.now, c.toChild, received)
-			return
-		}
-		c.parent.receivedBarrierCount++
-		c.parent.tree.recordDemands(s.now, c.toChild, received)
-		c.parent.tree.startRootBarrier(c.toChild, received)(simulatedChannel, s.confirm(c.parent))
-	})
-}
-
-func (c childEnd) send(sent message) {
-	c.transmit(1, c.parent, c.child, sent, func(received message) {
-		if received.isRecord() {
-			c.child.countRecord(received.records[0])
-		}
-		c.child.tree.handleParentMessage(c.child.simulator.now, c.entry, received)
-	})
-}
-
-func (c *simulatedConnection) transmit(direction int, sender, receiver *simulatedNode, sent message, deliver func(message)) {
-	s := sender.simulator
-	received, err := decodeMessage(wire.Message{Type: sent.messageType, Body: bytes.Join(sent.encode(), nil)})
-	require.NoError(s.t, err)
-	stream, delay := 0, sender.barrierDelay
-	if sent.messageType != typeBarrierRequest && sent.messageType != typeBarrierResult {
-		stream, delay = 1, sender.mediaDelay
-	}
-	delay += time.Millisecond + s.drawDuration(2*time.Millisecond)
-	sender.linkIdleAt = max(sender.linkIdleAt, s.now)
-	if sent.isRecord() {
-		sender.linkIdleAt += s.recordSendDuration
-	}
-	sender.longestQueueDelay = max(sender.longestQueueDelay, sender.linkIdleAt-s.now)
-	arrivalAt := &c.lastArrivalAt[direction][stream]
-	*arrivalAt = max(*arrivalAt, max(sender.linkIdleAt, c.establishedAt)+delay, receiver.pausedUntil+time.Microsecond)
-	receiver.schedule(*arrivalAt, func() {
-		if !c.isClosed {
-			deliver(received)
-		}
-	})
-}
-
-func (c *simulatedConnection) close() {
-	if c.isClosed {
-		return
-	}
-	c.isClosed = true
-	s := c.child.simulator
-	c.child.schedule(s.now+time.Millisecond, func() { c.child.tree.handleParentFailure(s.now, c.entry) })
-	c.parent.schedule(s.now+time.Millisecond, func() { c.parent.tree.handleChildFailure(c.toChild) })
 }

@@ -45,10 +45,17 @@ func (t *tree) setTimer(state *channel, at time.Duration) {
 
 // nextWake returns the time at which advance must be called.
 func (t *tree) nextWake() time.Duration {
+	wakeAt := t.schedule.nextPeriodicAt
 	if len(t.timers) > 0 {
-		return t.timers[0].timerAt
+		wakeAt = t.timers[0].timerAt
 	}
-	return t.schedule.nextPeriodicAt
+	if len(t.unansweredParents) > 0 {
+		wakeAt = min(wakeAt, t.schedule.getIsolationTime())
+	}
+	if len(t.unsentAnswers) > 0 {
+		wakeAt = min(wakeAt, t.schedule.nextFlushAt)
+	}
+	return wakeAt
 }
 
 func (t *tree) takeDueChannels(now time.Duration) (due []*channel) {

@@ -2,13 +2,14 @@
 //
 // Origin, relay and edge run the same code. A child subscribes to a channel once, receives the headers of the window
 // and then each new record with the rungs that it needs, and fetches other payloads on demand. It proves that it is
-// current with a read barrier every 200 ms.
+// current with a read barrier every 200 ms, or more often far from the writer.
 // When barriers stop succeeding it sends them to other parents too, and moves to one that passes.
 //
 // The protocol is the tree type, which has no I/O and no clock. Node runs it on sockets.
 package fanout
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -36,13 +37,20 @@ type tree struct {
 	memoryBudget      int
 	random            *rand.Rand
 	metrics           *metrics
-	// connect opens a link to a parent. Its messages go to handleParentMessage, and its end to handleParentFailure.
+	logger            *slog.Logger
+	// connect opens a link to a parent. Its round-trip time goes to handleParentConnected, its messages to
+	// handleParentMessage, and its end to handleParentFailure.
 	connect func(*parent) link
 
 	channels map[string]*channel
 	// channelList is in order of creation, which makes a simulation repeatable.
 	channelList []*channel
 	parents     map[string]*parent
+	// nearAddresses holds the candidates for a standby link that need none.
+	nearAddresses map[string]bool
+	// unansweredParents have answered no part of the last periodic barrier.
+	unansweredParents []*parent
+	unsentAnswers     []*barrierAnswer
 	// windowCount is the number of channels that had media at the last periodic barrier.
 	windowCount int
 	timers      timerHeap
@@ -99,6 +107,9 @@ type channel struct {
 	// lastPlayed is the newest position whose payload an edge has dropped for its age.
 	lastPlayed media.Position
 	fetches    []fetch
+	// earlyPayloads are the messages of typePayload that are ahead of the window.
+	earlyPayloads []message
+	shedding      shedding
 }
 
 // watcher receives the state of a channel after each change.
@@ -137,7 +148,7 @@ func (t *tree) useChannel(now time.Duration, name string) *channel {
 func (t *tree) addWatcher(now time.Duration, name string, added *watcher) {
 	state := t.useChannel(now, name)
 	state.watchers = append(state.watchers, added)
-	t.subscribeUpstream(state)
+	t.subscribeUpstream(now, state)
 	added.notify(state)
 }
 
@@ -158,9 +169,7 @@ func (t *tree) addRecords(state *channel, records []*media.Record, isLive bool) 
 		t.evictPlayedPayloads(state)
 		t.evictPayloads(state.window)
 	}
-	for _, subscription := range state.subscriptions {
-		subscription.forward(state, added, isLive)
-	}
+	state.forwardRecords(added, isLive)
 	state.applyCheckpoints()
 	state.notifyWatchers()
 }
@@ -180,10 +189,15 @@ func (t *tree) withdraw(name string) {
 // advance runs the timers that are due. It visits every channel once per barrierInterval.
 func (t *tree) advance(now time.Duration) {
 	channels, isPeriodic := t.takeDueChannels(now), now >= t.schedule.nextPeriodicAt
+	if t.isolateBarriers(now) {
+		channels = t.channelList
+	}
+	t.flushAnswers(now)
 	if isPeriodic {
 		t.schedule.nextPeriodicAt = now + barrierInterval
 		t.channelList = slices.DeleteFunc(t.channelList, func(state *channel) bool { return t.removeIfIdle(now, state) })
 		t.refreshParents(now)
+		t.connectStandbyParents(now)
 		channels, t.windowCount = t.channelList, 0
 		for _, state := range channels {
 			if len(state.window) > 0 {
@@ -192,7 +206,7 @@ func (t *tree) advance(now time.Duration) {
 			}
 		}
 	}
-	if !t.isRoot() {
+	if !t.isRoot() && len(channels) > 0 {
 		t.sendBarriers(now, channels, isPeriodic)
 	}
 }

@@ -26,6 +26,8 @@ type View struct {
 	RequiresToken, IsDeleted bool
 	// IsSuspended reports that the channel's writer takes no frames because it lacks CPU time.
 	IsSuspended bool
+	// ShedRungs are the upper rungs that a far link on the path cannot carry in time. Their payloads arrive late, and only on request.
+	ShedRungs media.RungSet
 	// ViewerCount is where an edge stores the channel's audience, by which writers rank their channels. It is nil in the zero View.
 	ViewerCount *atomic.Int64
 
@@ -71,9 +73,10 @@ func (w Window) FindRecord(position media.Position) *media.Record {
 }
 
 // hasReached reports whether the window can render the playlist of position, or of a later one. Being past
-// position is not enough: after etcd is restored, a window from before the restore is past every new position.
+// position is not enough: after etcd is restored, a window from before the restore is past every new position, and a
+// parent that has not noticed yet can deliver it again.
 func (w Window) hasReached(position media.Position) bool {
-	if w.FindRecord(position) == nil {
+	if record := w.FindRecord(position); record == nil || record.Timeline != w.Last().Timeline {
 		return false
 	}
 	_, isComplete := media.SelectListedRecords(w)

@@ -61,7 +61,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, messageType uint8, body []byte) {
 		decoded, err := decodeMessage(wire.Message{Type: wire.MessageType(messageType), Body: body})
-		if err != nil {
+		if err != nil || decoded.messageType == typePayload { // That needs the record for its encoding.
 			return
 		}
 		again, err := decodeMessage(wire.Message{Type: decoded.messageType, Body: bytes.Join(decoded.encode(), nil)})
@@ -94,4 +94,34 @@ func TestSegmentStaysForItsDurationPlusThatOfTheLongestPlaylist(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWindowWithRecordsFromBeforeARestoreHasNotReachedTheNewLog(t *testing.T) {
+	restored, previous := mediatest.NewLog(8, 500), mediatest.NewLog(7, 1000)
+	restored.AppendParts(3)
+	previous.AppendParts(20)
+	require.False(t, Window(slices.Concat(restored.Records, previous.Records)).hasReached(restored.Records[2].Position))
+}
+
+func TestAbbreviatedHeaderExpandsToTheOriginal(t *testing.T) {
+	log := mediatest.NewLog(7, 1000)
+	log.AppendParts(15)
+	for _, record := range log.Records[10:] {
+		record.InitID, record.Ladder = 2, slices.Clone(record.Ladder)
+		record.Ladder[1].Bitrate++
+	}
+	log.Records[10].InitSections = [][]byte{{3}, {4}}
+	var fullIndexes []int
+	for index, record := range log.Records {
+		header := Window(log.Records).abbreviate(&record.Header)
+		if header == nil {
+			fullIndexes = append(fullIndexes, index)
+			continue
+		}
+		require.Empty(t, header.InitSections)
+		require.False(t, Window(log.Records[:index-1]).expand(header))
+		require.True(t, Window(log.Records[:index]).expand(header))
+		require.Equal(t, record.Header, *header)
+	}
+	require.Equal(t, []int{0, 10}, fullIndexes)
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// OtherNodes, as a side of a NodeLink, stands for the nodes that are not on its other side.
+// OtherNodes is the side of a NodeLink that has all nodes but those of its other side.
 const OtherNodes = "others"
 
 var nodeGroupPattern = regexp.MustCompile(`^(others|(control|ingest|origin|relay|edge|router)(-[1-9]\d*)?|(zone|region)-[1-9]\d*)$`)

@@ -1,0 +1,109 @@
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/partlog"
+)
+
+// answerDelay is how long a result waits for those of the barrier's other channels, so that they share a message.
+const answerDelay = 2 * time.Millisecond
+
+// barrierAnswer collects the results for one barrier of a child.
+type barrierAnswer struct {
+	child      link
+	childStart time.Duration
+	// pendingCount is the number of channels without a result.
+	pendingCount int
+	unsent       []barrierResult
+}
+
+func newBarrierAnswer(child link, request message) *barrierAnswer {
+	return &barrierAnswer{child: child, childStart: request.barrierStart, pendingCount: len(request.queries)}
+}
+
+func (a *barrierAnswer) flush() {
+	a.child.send(message{messageType: typeBarrierResult, barrierStart: a.childStart, results: a.unsent})
+	a.unsent = nil
+}
+
+func (t *tree) addResult(now time.Duration, answer *barrierAnswer, result barrierResult) {
+	if answer.unsent == nil {
+		answer.unsent = make([]barrierResult, 0, max(answer.pendingCount, 1))
+	}
+	answer.unsent = append(answer.unsent, result)
+	answer.pendingCount--
+	switch {
+	case answer.pendingCount <= 0 || result.Status == partlog.BarrierMoved:
+		if len(answer.unsent) > 1 {
+			t.unsentAnswers = slices.DeleteFunc(t.unsentAnswers, func(other *barrierAnswer) bool { return other == answer })
+		}
+		answer.flush()
+	case len(answer.unsent) == 1:
+		if len(t.unsentAnswers) == 0 {
+			t.schedule.nextFlushAt = now + answerDelay
+		}
+		t.unsentAnswers = append(t.unsentAnswers, answer)
+	}
+}
+
+func (t *tree) flushAnswers(now time.Duration) {
+	if now >= t.schedule.nextFlushAt {
+		for _, answer := range t.unsentAnswers {
+			answer.flush()
+		}
+		t.unsentAnswers = nil
+	}
+}
+
+// addRootResult passes a Source's result to the child that asked for the barrier.
+func (t *tree) addRootResult(now time.Duration, answer *barrierAnswer, result barrierResult) {
+	if result.Status != partlog.BarrierMoved {
+		result.Writer = ""
+		if t.canAcceptEdge(result.channel, subscriptionRequest{}) {
+			result.Writer = t.self.Name
+		}
+	}
+	t.addResult(now, answer, result)
+}
+
+// barrierWaiter is a child's barrier at a relay. Only a barrier that the relay starts after arrivedAt can answer it.
+type barrierWaiter struct {
+	answer    *barrierAnswer
+	arrivedAt time.Duration
+}
+
+func (t *tree) addBarrierWaiters(now time.Duration, child link, request message) {
+	answer := newBarrierAnswer(child, request)
+	for _, query := range request.queries {
+		state := t.useChannel(now, query.channel)
+		state.barrierWaiters = append(state.barrierWaiters, barrierWaiter{answer, now})
+		t.setTimer(state, max(now, t.schedule.nextForwardingAt))
+	}
+}
+
+// updateBarrierWaiters drops the waiters that timed out, and reports whether one arrived after the last barrier.
+func (c *channel) updateBarrierWaiters(now time.Duration) (hasNewWaiters bool) {
+	c.barrierWaiters = slices.DeleteFunc(c.barrierWaiters, func(waiter barrierWaiter) bool {
+		return now-waiter.arrivedAt > barrierTimeout
+	})
+	return len(c.barrierWaiters) > 0 && c.barrierWaiters[len(c.barrierWaiters)-1].arrivedAt >= c.lastBarrierAt
+}
+
+func (t *tree) answerBarrierWaiters(now time.Duration, state *channel, start time.Duration, confirmation partlog.Confirmation) {
+	if len(state.subscriptions) > maxOfferedEdgeCount {
+		confirmation.Writer = ""
+	}
+	result := barrierResult{channel: state.name, Confirmation: confirmation}
+	if source := state.route.subscribedTo; source != nil {
+		result.isCrossing = source.isFar()
+	}
+	state.barrierWaiters = slices.DeleteFunc(state.barrierWaiters, func(waiter barrierWaiter) bool {
+		if waiter.arrivedAt >= start {
+			return false
+		}
+		t.addResult(now, waiter.answer, result)
+		return true
+	})
+}

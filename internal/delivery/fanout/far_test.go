@@ -1,0 +1,192 @@
+package fanout
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
+)
+
+// startFarNodes returns a running channel, and idle edges that are roundTrip away from the origins and relays.
+func startFarNodes(t *testing.T, seed uint64, relayCount, edgeCount int, roundTrip time.Duration) *simulator {
+	s := newSimulator(t, seed, 3, map[topology.Role]int{topology.RoleOrigin: 3, topology.RoleRelay: relayCount})
+	s.areEdgesIdle = true
+	for index := range edgeCount {
+		edge := topology.Node{Name: fmt.Sprintf("edge-%03d", index), Role: topology.RoleEdge}
+		s.directory[topology.RoleEdge] = append(s.directory[topology.RoleEdge], edge)
+		s.startNode(edge, 0)
+		s.nodes[edge.Name].roundTrip = roundTrip
+	}
+	s.runFor(2*idleParentTimeout + s.drawDuration(time.Second))
+	return s
+}
+
+func (n *simulatedNode) watchChannel() *channel {
+	n.tree.addWatcher(n.simulator.now, simulatedChannel, &watcher{notify: n.checkView})
+	n.armTimer()
+	return n.channel()
+}
+
+// watchUpperRung requests the newest part of upperRung with each part, as a viewer does.
+func (n *simulatedNode) watchUpperRung(duration time.Duration) {
+	for range duration / media.PartTarget {
+		n.tree.requestRungs(n.simulator.now, n.channel(), upperRung, n.channel().window.Last().Position)
+		n.simulator.runFor(media.PartTarget)
+	}
+}
+
+func TestFirstViewerOfAFarEdgeWaitsOneRoundTripToARelayAndTwoToAnOrigin(t *testing.T) {
+	const roundTrip = 250 * time.Millisecond
+	for relayCount, roundTripCount := range map[int]time.Duration{2: 1, 0: 2} {
+		for seed := range uint64(6) {
+			s := startFarNodes(t, seed, relayCount, 1, roundTrip)
+			s.electWriter(s.listNodes(topology.RoleOrigin)[seed%3])
+			s.runFor(time.Second)
+			state := s.nodes["edge-000"].watchChannel()
+			s.runFor(roundTripCount*roundTrip + 100*time.Millisecond)
+			require.NotZero(t, state.confirmedAt, "relayCount=%d seed=%d", relayCount, seed)
+		}
+	}
+}
+
+func TestFarEdgeStaysCurrentWithOneParent(t *testing.T) {
+	for _, roundTrip := range []time.Duration{80, 170, 250, 350} {
+		for relayCount := range 3 {
+			s := startFarNodes(t, 1, relayCount, 2, roundTrip*time.Millisecond)
+			edge := s.nodes["edge-000"]
+			state := edge.watchChannel()
+			s.nodes["edge-001"].watchChannel()
+			s.runFor(2 * time.Second)
+			startedAt, connectionCount := state.route.startedAt, s.connectionCount
+			s.resetStaleness()
+			edge.watchUpperRung(45 * time.Second)
+			require.Less(t, s.resetStaleness(), 480*time.Millisecond, "roundTrip=%d ms relayCount=%d", roundTrip, relayCount)
+			require.Equal(t, startedAt, state.route.startedAt)
+			require.Equal(t, connectionCount, s.connectionCount)
+			require.Equal(t, relayCount > 0, state.route.parent.isRelay())
+			require.Zero(t, state.getShedRungs())
+			for _, record := range state.window[len(state.window)-20 : len(state.window)-1] {
+				require.Equal(t, s.log.Records[record.Index], record)
+			}
+		}
+	}
+}
+
+func TestFarEdgeLeavesAPausedRelay(t *testing.T) {
+	s := startFarNodes(t, 1, 2, 1, 250*time.Millisecond)
+	edge := s.nodes["edge-000"]
+	edge.watchChannel()
+	s.runFor(3 * time.Second)
+	s.resetStaleness()
+	s.nodes[edge.parentName()].pausedUntil = time.Hour
+	s.runFor(5 * time.Second)
+	require.Less(t, s.resetStaleness(), 1400*time.Millisecond)
+}
+
+func TestRungThatDoesNotFitIsShedUntilItFits(t *testing.T) {
+	s := startFarNodes(t, 1, 1, 1, 150*time.Millisecond)
+	edge := s.nodes["edge-000"]
+	state := edge.watchChannel()
+	s.runFor(2 * time.Second)
+	s.resetStaleness()
+	edge.laneSendDurations[selectLane(upperRung, true)] = 2 * media.PartTarget
+	shedCount := 0
+	for range 300 {
+		if edge.watchUpperRung(media.PartTarget); state.getShedRungs().Contains(1) {
+			shedCount++
+		}
+		require.False(t, state.window[len(state.window)-2].MissingRungs().Contains(0))
+		connection := state.route.parent.link.(*simulatedConnection)
+		require.Less(t, connection.lastArrivalAt[1][selectLane(upperRung, true)]-s.now, 6*time.Second, "the backlog of the upper rung")
+	}
+	require.Greater(t, shedCount, 200)
+	require.Less(t, s.resetStaleness(), staleAfter)
+
+	// A listed part stays retrievable.
+	s.runFor(2 * time.Second)
+	position := state.window.Last().Position
+	edge.tree.requestRungs(s.now, state, upperRung, position)
+	s.runFor(time.Second)
+	require.NotZero(t, state.getShedRungs())
+	require.True(t, state.window.FindRecord(position).HasPayload())
+
+	clear(edge.laneSendDurations[:])
+	edge.watchUpperRung(maxSheddingDuration)
+	require.Zero(t, state.getShedRungs())
+	require.True(t, state.window[len(state.window)-2].HasPayload())
+}
+
+func TestOnlyWatchedRungsCrossToAFarRelayAndOnlyOnce(t *testing.T) {
+	s := newSimulator(t, 1, 3, map[topology.Role]int{topology.RoleOrigin: 3, topology.RoleRelay: 2, topology.RoleEdge: 3})
+	for _, origin := range s.listNodes(topology.RoleOrigin) {
+		origin.roundTrip = 170 * time.Millisecond
+	}
+	s.runFor(3 * time.Second)
+	edge := s.nodes["edge-000"]
+	for _, other := range s.listNodes(topology.RoleEdge) {
+		clear(other.channel().rungLeases[:])
+	}
+	s.runFor(idleParentTimeout)
+	require.Len(t, s.writer.channel().subscriptions, 1)
+	require.Equal(t, lowestRung, s.writer.channel().subscriptions[0].liveRungs)
+
+	edge.watchUpperRung(3 * time.Second)
+	require.Equal(t, lowestRung|upperRung, s.writer.channel().subscriptions[0].liveRungs)
+	for _, node := range []*simulatedNode{edge, s.nodes[edge.parentName()]} {
+		record := node.channel().window[len(node.channel().window)-3]
+		require.Equal(t, s.log.Records[record.Index], record)
+		require.Equal(t, 3, node.receivedRecordCount[record.Position], "the header and each rung")
+	}
+}
+
+func TestRandomFaultsOnFarLinks(t *testing.T) {
+	forEachSeed(t, 60, func(t *testing.T, seed uint64) {
+		s := newSimulator(t, seed, int(seed%3), map[topology.Role]int{topology.RoleOrigin: 4, topology.RoleRelay: int(seed % 4), topology.RoleEdge: 3})
+		farRole := []topology.Role{topology.RoleOrigin, topology.RoleEdge}[s.random.IntN(2)]
+		for range 25 {
+			for _, node := range s.listNodes(farRole) {
+				node.roundTrip = 80 * time.Millisecond
+			}
+			s.runFor(s.drawDuration(time.Second))
+			if len(s.directory[topology.RoleRelay]) > 0 {
+				injectRandomFault(s)
+			} else {
+				s.electWriter(s.listNodes(topology.RoleOrigin)[s.random.IntN(4)])
+			}
+		}
+		for _, node := range s.nodes {
+			node.mediaDelay, node.barrierDelay = 0, 0
+		}
+		s.runFor(2 * maxSheddingDuration)
+		for _, edge := range s.listNodes(topology.RoleEdge) {
+			state := edge.channel()
+			require.Less(t, s.now-state.confirmedAt, staleAfter)
+			for _, record := range state.window[len(state.window)-20 : len(state.window)-1] {
+				require.Equal(t, s.log.Records[record.Index], record)
+			}
+		}
+	})
+}
+
+func TestBarriersHaveTheirOwnConnectionOnlyDuringABacklog(t *testing.T) {
+	s := startCluster(t, 1, 2, 1, 1)
+	s.runFor(2 * idleParentTimeout)
+	edge := s.nodes["edge-000"]
+	require.Zero(t, s.isolationCount)
+	require.Len(t, edge.tree.parents, 1)
+	connection := edge.channel().route.parent.link.(*simulatedConnection)
+
+	s.writer.mediaDelay = time.Second
+	s.runFor(2 * isolationDuration)
+	require.Equal(t, 1, s.isolationCount)
+	require.NotZero(t, connection.isolatedAt)
+
+	s.writer.mediaDelay = 0
+	s.runFor(isolationDuration + 2*time.Second)
+	require.Zero(t, connection.isolatedAt)
+	require.False(t, connection.isClosed)
+}
