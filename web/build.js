@@ -33,6 +33,8 @@ function renderPage(name) {
 const command = process.argv[2];
 const files = [
   ...moduleNames.map((name) => [`built/${name}.js`, bundleSource(`${name}/index.ts`)]),
+  // The watch page imports it on demand.
+  ["built/timeline.js", bundleSource("watch/timeline.ts")],
   ...pageNames.map((name) => [`built/${name}.html`, renderPage(name)]),
 ];
 for (const [path, text] of files) {

@@ -30,16 +30,27 @@ type Asset struct {
 	Bodies map[string][]byte
 }
 
-// WatchAssets returns the pages, and the modules that any site may import.
-func WatchAssets() []Asset {
-	return []Asset{newPageAsset("watch"), newModuleAsset("player"), newPageAsset("host"), newModuleAsset("publisher")}
+// WatchAssets returns the pages, and the modules that any site may import. The watch page has a seek bar only if hasArchive.
+func WatchAssets(hasArchive bool) []Asset {
+	watchPage := readBuiltFile("watch.html")
+	if !hasArchive {
+		watchPage = bytes.Replace(watchPage, []byte(`<div id="timeline">`), []byte(`<div id="timeline" hidden>`), 1)
+	}
+	return []Asset{
+		newPageAsset("watch", watchPage), newModuleAsset("player", "player"), newModuleAsset("player", "timeline"),
+		newPageAsset("host", readBuiltFile("host.html")), newModuleAsset("publisher", "publisher"),
+	}
+}
+
+func readBuiltFile(name string) []byte {
+	content, _ := builtFiles.ReadFile("built/" + name) // The file is embedded, and a test reads it.
+	return content
 }
 
 // newPageAsset returns the page for every path below /{name}/.
-func newPageAsset(name string) Asset {
-	page, _ := builtFiles.ReadFile("built/" + name + ".html") // The file is embedded, and a test reads it.
-	// Only the page's own script may run, so text from a cue never can. Edges may be on any host.
-	policy := fmt.Sprintf("default-src 'none'; script-src %s; style-src %s; img-src * data:; connect-src *; media-src * blob:; base-uri 'none'",
+func newPageAsset(name string, page []byte) Asset {
+	// Only the page's own script and the router's modules may run, so text from a cue never can. Edges may be on any host.
+	policy := fmt.Sprintf("default-src 'none'; script-src 'self' %s; style-src %s; img-src * data:; connect-src *; media-src * blob:; base-uri 'none'",
 		hashElement(page, `<script type="module">`, "</script>"), hashElement(page, "<style>", "</style>"))
 	return newAsset("/"+name+"/", page, [][2]string{
 		{"Content-Type", "text/html; charset=utf-8"},
@@ -49,10 +60,9 @@ func newPageAsset(name string) Asset {
 	})
 }
 
-// newModuleAsset returns /{name}/{name}.js.
-func newModuleAsset(name string) Asset {
-	module, _ := builtFiles.ReadFile("built/" + name + ".js")
-	return newAsset("/"+name+"/"+name+".js", module, [][2]string{
+// newModuleAsset returns /{directory}/{name}.js.
+func newModuleAsset(directory, name string) Asset {
+	return newAsset("/"+directory+"/"+name+".js", readBuiltFile(name+".js"), [][2]string{
 		{"Content-Type", "text/javascript; charset=utf-8"}, {"Cache-Control", "no-cache"}, {"Access-Control-Allow-Origin", "*"},
 	})
 }

@@ -79,8 +79,8 @@ const examplesDirectory = "../../web/examples"
 
 var installExamplePackages = sync.OnceValue(func() error { return browser.InstallPackages(examplesDirectory) })
 
-// serveExamples returns the URL of web/examples.
-func serveExamples(t *testing.T) string {
+// ServeExamples returns the URL of web/examples.
+func ServeExamples(t *testing.T) string {
 	require.NoError(t, installExamplePackages())
 	server := httptest.NewServer(http.FileServer(http.Dir(examplesDirectory)))
 	t.Cleanup(server.Close)
@@ -90,7 +90,7 @@ func serveExamples(t *testing.T) string {
 // OpenRecipePage plays a channel with the documented hls.js recipe, and waits until it plays.
 func OpenRecipePage(t *testing.T, cluster *launcher.Cluster, channel string) *browser.Browser {
 	t.Helper()
-	page := OpenPage(t, serveExamples(t)+"/hlsjs.html?src="+cluster.PlaybackURL+"/live/"+channel+"/index.m3u8")
+	page := OpenPage(t, ServeExamples(t)+"/hlsjs.html?src="+cluster.PlaybackURL+"/live/"+channel+"/index.m3u8")
 	WaitForScript(t, page, `playback.state === "live"`)
 	return page
 }

@@ -35,7 +35,7 @@ func TestPlaybackClientsCannotHarmOthers(t *testing.T) {
 	edge, router := cluster.ListNodes(topology.RoleEdge)[0], cluster.ListNodes(topology.RoleRouter)[0]
 
 	t.Run("responses that are never read", func(t *testing.T) {
-		largest := slices.MaxFunc(web.WatchAssets(), func(a, b web.Asset) int { return len(a.Bodies[""]) - len(b.Bodies[""]) })
+		largest := slices.MaxFunc(web.WatchAssets(true), func(a, b web.Asset) int { return len(a.Bodies[""]) - len(b.Bodies[""]) })
 		cluster.requireNoHarm(t, func(context.Context) {
 			for range 400 {
 				harness.RequestWithoutWindow(t, harness.OpenConnection(t, router), largest.Path, 250)

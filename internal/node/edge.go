@@ -61,6 +61,7 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 	config.GetCatalogConfirmationTime, config.Suspensions = catalog.ConfirmationTime, suspension.NewDetector(suspension.ReadBootTime)
 	config.Watcher = node.addFanout(fanout.Config{})
 	config.Endpoints, config.Logger, config.Registerer = node.endpoints, node.logger, node.registry
+	node.addReplayWorkers(&config)
 	server, err := edge.New(config)
 	if err != nil {
 		return err

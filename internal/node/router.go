@@ -47,7 +47,7 @@ func (r *routerRole) setUp(node *Node) error {
 	node.addTask(loads.Run)
 	catalog := node.addCatalog(tokenKeys)
 	enlargeHeapGoal(32 << 20)
-	addWatchPage(node.endpoints)
+	addWatchPage(node.endpoints, node.archive != nil)
 	server, err := router.New(router.Config{
 		Endpoints: node.endpoints, WatchPathPrefix: web.WatchPathPrefix, WorkerCount: int(r.workerCount), Logger: node.logger,
 		Region: node.self.Region, Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
@@ -75,6 +75,7 @@ func (r *routerRole) setUp(node *Node) error {
 		return err
 	}
 	node.httpServer = server
+	node.addReplayEndpoint(server)
 	node.addTask(server.FollowEdges)
 	node.loadSteps = append(node.loadSteps, loads.WaitUntilLoaded, func(context.Context) error {
 		server.RefreshEdges()

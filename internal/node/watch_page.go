@@ -13,8 +13,8 @@ import (
 )
 
 // addWatchPage serves the page's files, and the clock that a client can measure its latency against.
-func addWatchPage(endpoints httpserver.Endpoints) {
-	for _, asset := range web.WatchAssets() {
+func addWatchPage(endpoints httpserver.Endpoints, hasArchive bool) {
+	for _, asset := range web.WatchAssets(hasArchive) {
 		endpoints[asset.Path] = newAssetEndpoint(asset)
 	}
 	clockHead := httpserver.NewHead(http.StatusOK, []httpserver.Field{frontend.NoStoreField, frontend.PlainTextField})

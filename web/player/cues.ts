@@ -14,6 +14,9 @@ export interface Cue {
   isSoldOut: boolean;
 }
 
+/** A cue as it was when a recorded frame was captured. It is not on offer, and so has no countdown. */
+export type PastCue = Pick<Cue, "id" | "attributes" | "isSoldOut">;
+
 /** The latency within which a frame must be displayed. */
 export const deadlineMs = 3000;
 const soldOutDisplayMs = 4000;

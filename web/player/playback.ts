@@ -9,6 +9,7 @@ export interface PlaybackStatus extends Pick<CoreStatus, "cues" | "isHostAway" |
   /** The capture date of the frame on the screen, in Unix milliseconds. */
   frameDate?: number;
   rung?: Rung;
+  isSeeking?: boolean;
   isSourceDelayMeasured?: boolean;
   throughput?: number;
   error?: Error | MediaError | null;

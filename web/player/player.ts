@@ -1,8 +1,10 @@
 import { Activity } from "./activity.js";
-import { deadlineMs, selectCues, type Cue } from "./cues.js";
+import { deadlineMs, selectCues, type Cue, type PastCue } from "./cues.js";
 import { findBufferedRange } from "./element-controller.js";
 import { NativePlayback } from "./native-playback.js";
 import type { Playback, PlaybackObserver } from "./playback.js";
+import type * as ReplayModule from "./replay/index.js";
+import type { RecordingSummary, Replay } from "./replay/replay.js";
 import { Reporter } from "./reporter.js";
 import { SourcePlayback } from "./source-playback.js";
 import { MediaSourceClass } from "./source-writer.js";
@@ -30,10 +32,17 @@ function resolveURL(reference: string): string {
   return url.href;
 }
 
-/** Plays Vaselka Live channels in a video element. It dispatches `statechange` when `state` changes. */
-export class Player extends EventTarget {
+/** The Player, without the code that plays recordings. The watch page downloads that only when it is needed. */
+export class PlayerBase extends EventTarget {
   #video;
+  /** It is #livePlayback or #replay. */
   #playback: Playback;
+  #livePlayback: Playback;
+  #replay?: Replay;
+  #importReplay;
+  /** It ends the wait of a seek that a later command has replaced. */
+  #pendingSeek = new AbortController();
+  #maxBitrate = 0;
   #activity;
   #reporter = new Reporter();
   #lifetime = new AbortController();
@@ -67,12 +76,13 @@ export class Player extends EventTarget {
   /** When the session started, or an edge last delivered media bytes of its channel. */
   #deliveryTime = 0;
 
-  constructor(video: HTMLVideoElement, options: PlayerOptions = {}) {
+  constructor(video: HTMLVideoElement, options: PlayerOptions, importReplay: () => Promise<typeof ReplayModule>) {
     super();
     const { signal } = this.#lifetime;
     const observer: PlaybackObserver = { fetchPlaylist: this.#fetchPlaylist, handleDelivery: () => (this.#deliveryTime = performance.now()) };
     this.#video = video;
-    this.#playback = MediaSourceClass ? new SourcePlayback(video, observer, signal) : new NativePlayback(video, observer);
+    this.#importReplay = importReplay;
+    this.#playback = this.#livePlayback = MediaSourceClass ? new SourcePlayback(video, observer, signal) : new NativePlayback(video, observer);
     this.#activity = new Activity(video, this.#updateActivity, signal);
     this.setMaxBitrate(options.maxBitrate ?? 0);
     addEventListener("online", () => this.#isReconnecting() && this.#startSession(), { signal });
@@ -85,7 +95,9 @@ export class Player extends EventTarget {
   /** Plays the multivariant playlist at url, in place of the current channel. */
   load(url: string): void {
     [this.#url, this.#nextURL, this.#refusalCount] = [resolveURL(url), "", 0];
+    this.#pendingSeek.abort();
     this.#clearPicture("connecting");
+    this.#selectPlayback(this.#livePlayback);
     this.#reporter.clearTimes();
     this.#activity.clearPause();
     if (this.#activity.isWatched) this.#startSession();
@@ -97,9 +109,45 @@ export class Player extends EventTarget {
     if (this.#isRunning) this.#playback.prefetch?.(this.#nextURL);
   }
 
+  /**
+   * Plays the channel's recording from date, or from its start if that is later. The player returns to live at the recording's end.
+   * broadcastID defaults to the one that is being replayed, or else the newest. Without such a recording, the promise
+   * rejects and playback continues.
+   */
+  async seek(date: Date | number | string, broadcastID?: string): Promise<void> {
+    const time = new Date(date).getTime();
+    if (Number.isNaN(time)) throw new TypeError(`date is "${date}", expected a Date, Unix milliseconds or an ISO 8601 text`);
+    this.#pendingSeek.abort();
+    const { signal } = (this.#pendingSeek = new AbortController());
+    const replay = await this.#loadReplay();
+    const recording = await replay.findRecording(this.#url, broadcastID ?? this.#getReplayedID(), signal).catch((error) => {
+      if (!signal.aborted) throw error;
+    });
+    if (!recording || signal.aborted) return;
+    if (!this.#isReplay()) this.#clearPicture("connecting");
+    this.#selectPlayback(replay);
+    replay.seek(recording, time);
+    this.#stopSession();
+    this.setPaused(false);
+  }
+
+  /** Ends a replay. */
+  returnToLive(): void {
+    this.#pendingSeek.abort();
+    if (!this.#isReplay()) return;
+    const nextURL = this.#nextURL;
+    this.load(this.#url);
+    this.prefetch(nextURL);
+  }
+
+  /** Describes the recording that seek would play. The promise rejects if there is none. */
+  async getRecording(broadcastID?: string): Promise<RecordingSummary> {
+    return (await this.#loadReplay()).describeRecording(this.#url, broadcastID ?? this.#getReplayedID(), this.#lifetime.signal);
+  }
+
   /** Limits the bitrate from the next segment on. 0 removes the limit. */
   setMaxBitrate(bitrate: number): void {
-    this.#playback.setMaxBitrate?.(bitrate);
+    this.#playback.setMaxBitrate?.((this.#maxBitrate = bitrate));
   }
 
   /** Pauses or resumes as the element's own controls do, but also while there is no picture. */
@@ -110,6 +158,7 @@ export class Player extends EventTarget {
   /** Ends all requests, and releases the element. */
   destroy(): void {
     this.#lifetime.abort();
+    this.#pendingSeek.abort();
     this.#stopSession();
     this.#clearPicture("ended");
   }
@@ -118,7 +167,7 @@ export class Player extends EventTarget {
     const [{ currentTime }, status] = [this.#video, this.#playback.getStatus()];
     const { frameDate, liveDate, rung } = status;
     return {
-      state: this.#state, captureDate: frameDate, rungName: rung?.name, bitrate: rung?.bitrate,
+      state: this.#state, isReplay: this.#isReplay(), isSeeking: Boolean(status.isSeeking), captureDate: frameDate, rungName: rung?.name, bitrate: rung?.bitrate,
       latencySeconds: frameDate && liveDate && (liveDate - frameDate) / 1000, isLatencyEstimated: !status.isSourceDelayMeasured,
       sourceDelaySeconds: status.sourceDelayMs / 1000, isReconnecting: this.#isReconnecting(),
       bufferSeconds: (findBufferedRange(this.#video, currentTime)?.end ?? currentTime) - currentTime,
@@ -130,6 +179,33 @@ export class Player extends EventTarget {
   getCues(): Cue[] {
     const { cues, frameDate = 0, liveDate } = this.#playback.getStatus();
     return liveDate && this.#isRunning ? selectCues(cues, frameDate, liveDate, this.#offerDates) : [];
+  }
+
+  /** Returns the cues that the recorded frame on the screen had. getCues has none during a replay, because these are not on offer. */
+  getPastCues(): PastCue[] {
+    if (!this.#isReplay()) return [];
+    const { cues, frameDate = 0 } = this.#playback.getStatus();
+    return selectCues(cues, frameDate, frameDate + deadlineMs).map(({ id, attributes, isSoldOut }) => ({ id, attributes, isSoldOut }));
+  }
+
+  #isReplay(): boolean {
+    return this.#playback !== this.#livePlayback;
+  }
+
+  #getReplayedID(): string | undefined {
+    return this.#isReplay() ? this.#replay!.recording.broadcastID : undefined;
+  }
+
+  async #loadReplay(): Promise<Replay> {
+    if (!this.#url) throw new Error("the player has no channel: call load first");
+    const { createReplayPlayback } = await this.#importReplay();
+    return (this.#replay ??= createReplayPlayback(this.#video, this.#lifetime.signal));
+  }
+
+  #selectPlayback(playback: Playback): void {
+    if (playback === this.#playback) return;
+    this.#stopSession();
+    (this.#playback = playback).setMaxBitrate?.(this.#maxBitrate);
   }
 
   #getReportedStatus(): Status {
@@ -219,7 +295,7 @@ export class Player extends EventTarget {
     this.#hasSessionMedia ||= hasMedia;
     if (this.#detectProgress(now) && this.#hasSessionMedia) [this.#progressTime, this.#errorMessage, this.#refusalCount] = [now, "", 0];
     if (this.#progressTime === now || !hasMedia) this.#healthyTime = now;
-    if (hasEnded) return this.#restartLater("ended");
+    if (hasEnded) return this.#isReplay() ? this.returnToLive() : this.#restartLater("ended");
     if (error || now > this.#healthyTime + this.#playback.progressTimeoutMs) {
       return this.#restartLater("failed", error?.message || "the browser does not play the media");
     }
@@ -229,8 +305,9 @@ export class Player extends EventTarget {
     const isResuming = this.#state === "away" && !isMoving && now < this.#absenceTime + deadlineMs;
     if ((isHostAway || isResuming) && !this.#isReconnecting()) this.#setState("away");
     else if (this.#progressTime === undefined) this.#setState(this.#idleState);
-    else this.#setState(isMoving ? "live" : "buffering");
-    this.#reporter.addSample(this.#getReportedStatus());
+    else this.#setState(!isMoving ? "buffering" : this.#isReplay() ? "replay" : "live");
+    // A viewer who has left live misses no deal.
+    if (!this.#isReplay()) this.#reporter.addSample(this.#getReportedStatus());
   };
 
   /** readyState does not tell: WebKit keeps it while a change of rate stops the picture. A seek is no progress. */

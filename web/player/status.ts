@@ -1,16 +1,20 @@
 /**
  * - `connecting`: no frame has been displayed yet.
  * - `live`, `buffering`, `paused`: the picture moves, waits for media, or is held by the viewer.
+ * - `replay`: the picture moves, and comes from the recording.
  * - `away`: the broadcast continues, but its host sends no media.
  * - `ended`, `offline`: the broadcast has ended, or the channel has none. Playback starts with the next one.
  * - `missing`, `refused`: the channel does not exist, or needs a valid token. The player keeps asking.
  * - `failed`: the browser cannot play the media. The player keeps trying.
  */
-export type State = "connecting" | "live" | "buffering" | "paused" | "away" | "ended" | "offline" | "missing" | "refused" | "failed";
+export type State = "connecting" | "live" | "replay" | "buffering" | "paused" | "away" | "ended" | "offline" | "missing" | "refused" | "failed";
 
 /** The optional fields describe the frame on the screen, and are undefined without one. */
 export interface Status {
   state: State;
+  /** The player has left live, in whichever state. isSeeking means that it does not display the date of the last seek yet. */
+  isReplay: boolean;
+  isSeeking: boolean;
   /** In Unix milliseconds. */
   captureDate?: number;
   /** From capture to the screen. */

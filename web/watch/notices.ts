@@ -11,6 +11,7 @@ interface Description {
 const descriptions: Record<State, Description> = {
   connecting: { label: "Connecting" },
   live: { label: "Live" },
+  replay: { label: "Replay" },
   buffering: { label: "Buffering" },
   paused: { label: "Paused" },
   away: { label: "Away", notice: "The host is away. The show continues when they return." },

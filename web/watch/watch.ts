@@ -1,10 +1,11 @@
 // The watch page.
 
 import { getElement, setText } from "../assets/dom.js";
-import { Player } from "../player/index.js";
+import { PlayerBase } from "../player/player.js";
 import { renderDeals } from "./deals.js";
 import { parseFeed } from "./feed.js";
 import { describeStatus } from "./notices.js";
+import type * as TimelineModule from "./timeline.js";
 
 const minSwipePixels = 60;
 const renderIntervalMs = 250;
@@ -12,13 +13,26 @@ const renderIntervalMs = 250;
 const thumbnailDelayMs = 150;
 
 const video = getElement("video") as HTMLVideoElement;
-const player = new Player(video);
+const player = new PlayerBase(video, {}, importTimeline);
 const feed = parseFeed(new URL(location.href));
+const hasArchive = !getElement("timeline").hidden;
 let thumbnailTimer: number | undefined;
+let timeline: TimelineModule.Timeline | undefined;
+
+/** The module is not part of the page, so that a live viewer's first load stays small. */
+function importTimeline(): Promise<typeof TimelineModule> {
+  return import(location.pathname.replace(/watch\/[^/]*\/?$/, "player/timeline.js"));
+}
+
+/** Runs action with the seek bar. A failed import leaves the live picture as it is. */
+function useTimeline(action: (timeline: TimelineModule.Timeline) => unknown): void {
+  if (hasArchive) importTimeline().then(({ Timeline }) => action((timeline ??= new Timeline(player))), () => {});
+}
 
 function playChannel(): void {
   const [channel, next] = feed.channels.slice(feed.index);
   player.load(channel.playlistURL);
+  timeline?.clear();
   player.prefetch(next?.playlistURL ?? "");
   document.title = `${channel.name} · Vaselka Live`;
   setText("channel", channel.name);
@@ -55,7 +69,9 @@ function renderPage(): void {
   setText("notice", notice);
   getElement("pause-button").setAttribute("aria-pressed", String(player.state === "paused"));
   getElement("sound-button").setAttribute("aria-pressed", String(!video.muted));
-  renderDeals(player.getCues());
+  renderDeals(player.getCues(), player.getPastCues());
+  if (timeline) timeline.render();
+  else if (/^(ended|offline|missing|refused)$/.test(player.state)) useTimeline((timeline) => timeline.render());
   if (!getElement("statistics").hidden) renderStatistics();
 }
 
@@ -67,12 +83,17 @@ function fitPicture(): void {
 
 /** Runs for each presented frame, so that a deal opens on the frame of its cue. */
 function handleFrame(): void {
-  renderDeals(player.getCues());
+  renderDeals(player.getCues(), player.getPastCues());
   video.requestVideoFrameCallback?.(handleFrame);
 }
 
 function addControls(): void {
-  const statistics = getElement("statistics");
+  const [statistics, seekBar] = [getElement("statistics"), getElement("seek-bar")];
+  // A swipe has no click, and so causes no request for a recording.
+  const refreshTimeline = () => useTimeline((timeline) => timeline.refresh());
+  for (const type of ["click", "focusin", "mousemove"]) addEventListener(type, refreshTimeline);
+  seekBar.onpointerdown = refreshTimeline;
+  seekBar.onchange = () => useTimeline((timeline) => timeline.seekToValue());
   getElement("pause-button").onclick = () => player.setPaused(player.state !== "paused");
   getElement("sound-button").onclick = () => (video.muted = !video.muted);
   getElement("next-button").onclick = () => changeChannel(1);
@@ -86,13 +107,13 @@ function addControls(): void {
   };
   // It is undefined once a second finger has made the gesture something else, such as a zoom.
   let swipeStartY: number | undefined;
-  addEventListener("pointerdown", ({ clientY, isPrimary }) => (swipeStartY = isPrimary ? clientY : undefined));
+  addEventListener("pointerdown", ({ clientY, isPrimary, target }) => (swipeStartY = isPrimary && target !== seekBar ? clientY : undefined));
   addEventListener("pointerup", ({ clientY }) => {
     const distancePixels = (swipeStartY ?? clientY) - clientY;
     swipeStartY = undefined;
     if (Math.abs(distancePixels) > minSwipePixels) changeChannel(Math.sign(distancePixels));
   });
-  addEventListener("keydown", ({ key }) => (key === "ArrowDown" || key === "ArrowUp") && changeChannel(key === "ArrowDown" ? 1 : -1));
+  addEventListener("keydown", ({ key, target }) => target !== seekBar && (key === "ArrowDown" || key === "ArrowUp") && changeChannel(key === "ArrowDown" ? 1 : -1));
 }
 
 function startPage(): void {

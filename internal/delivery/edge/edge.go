@@ -19,6 +19,7 @@ import (
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/delivery/edge/admission"
 	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/transport/httpserver"
 	"vaselka/internal/transport/suspension"
@@ -72,6 +73,8 @@ type Config struct {
 	TokenKeys *token.Keys
 	CDN       CDNConfig
 	Socket    httpserver.SocketOptions
+	// NewReplayWorker is nil without an archive. readLink returns one worker's share of the link.
+	NewReplayWorker func(worker httpserver.Worker, readLink func() httpserver.Link) frontend.ReplayWorker
 	// Endpoints serves the other paths, such as /healthz and /metrics.
 	Endpoints  httpserver.Endpoints
 	Logger     *slog.Logger

@@ -73,8 +73,10 @@ func (s *fakeStream) Begin(response *httpserver.Response) { s.source = response 
 func (s *fakeStream) Append(chunk []byte, _ *httpserver.SharedBuffer) {
 	s.chunks = append(s.chunks, chunk)
 }
-func (s *fakeStream) End()               { s.isEnded = true }
-func (s *fakeStream) Abort()             { s.isEnded, s.isAborted = true, true }
+func (s *fakeStream) End()             { s.isEnded = true }
+func (s *fakeStream) Abort()           { s.isEnded, s.isAborted = true, true }
+func (*fakeStream) GetUnsentSize() int { return 0 }
+
 func (s *fakeStream) HasWindow(int) bool { return !s.lacksWindow }
 func (s *fakeStream) Prefetch()          {}
 func (s *fakeStream) IsCanceled() bool   { return s.isCanceled }

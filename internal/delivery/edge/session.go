@@ -97,6 +97,9 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	if resourceName == authorizationName {
 		return s.describeAuthorization(entry, request.LatestArrival)
 	}
+	if target.IsReplay {
+		return s.startReplayRequest(stream, request, target, entry)
+	}
 	resource, isValid := hls.ParseResource(resourceName)
 	if !isValid {
 		return frontend.UnknownPathResponse

@@ -25,6 +25,8 @@ type shard struct {
 	worker     httpserver.Worker
 	dispatcher frontend.Dispatcher
 	waitLists  map[string]*waitList
+	// replay is nil at an edge without an archive.
+	replay frontend.ReplayWorker
 	// responseCount counts each part of a streamed segment too.
 	responseCount int
 	admission     *admission.Worker
@@ -40,8 +42,11 @@ type shard struct {
 
 func newShard(edge *Edge, worker httpserver.Worker) *shard {
 	s := &shard{
-		edge: edge, worker: worker, dispatcher: frontend.Dispatcher{Worker: worker, Endpoints: edge.endpoints},
+		edge: edge, worker: worker, dispatcher: frontend.Dispatcher{Worker: worker, Endpoints: edge.endpoints, ServesReplay: true},
 		waitLists: map[string]*waitList{}, admission: edge.admission.Worker(len(edge.shards)), lastReport: edge.startTime,
+	}
+	if newReplayWorker := edge.channels.config.NewReplayWorker; newReplayWorker != nil {
+		s.replay = newReplayWorker(worker, edge.readWorkerLink)
 	}
 	edge.shards = append(edge.shards, s)
 	return s
@@ -60,6 +65,9 @@ func (s *shard) Tick(now time.Time) {
 		if len(list.waiters) > 0 && !now.Before(list.earliestDeadline) {
 			list.evaluateAll(now)
 		}
+	}
+	if s.replay != nil {
+		s.replay.Tick(now)
 	}
 	if now.Sub(s.lastReport) >= admission.UpdateInterval {
 		if now.Unix() != s.lastReport.Unix() {

@@ -30,6 +30,8 @@ const LongHoldPrefix = "/long-hold"
 type Target struct {
 	Token, Channel, Resource string
 	IsLongHold               bool
+	// IsReplay reports that the path has ReplayPathPrefix in place of /live/.
+	IsReplay bool
 }
 
 // CutLongHoldPrefix returns path without LongHoldPrefix, and whether it had that.
@@ -44,6 +46,8 @@ func CutLongHoldPrefix(path string) (remainder string, isLongHold bool) {
 type Dispatcher struct {
 	Worker    httpserver.Worker
 	Endpoints httpserver.Endpoints
+	// ServesReplay makes the paths below ReplayPathPrefix playback requests.
+	ServesReplay bool
 	// delayedErrors is sorted by sendTime.
 	delayedErrors []delayedError
 }
@@ -73,7 +77,9 @@ func (d *Dispatcher) Dispatch(stream httpserver.Stream, request *httpserver.Requ
 		return Target{}, unknownMethodResponse, false
 	case isPlayback:
 		channel, resource, _ := strings.Cut(remainder, "/")
-		return Target{tokenText, channel, resource, isLongHold}, nil, true
+		return Target{Token: tokenText, Channel: channel, Resource: resource, IsLongHold: isLongHold}, nil, true
+	case d.ServesReplay && strings.HasPrefix(path, ReplayPathPrefix):
+		return ParseReplayPath(request.Path), nil, true
 	}
 	endpoint := d.Endpoints.Find(path)
 	if endpoint == nil {

@@ -89,6 +89,8 @@ type Stream interface {
 	IsCanceled() bool
 	// HasWindow reports whether HTTP/2 flow control admits size bytes now. net/http does not tell, and reports true.
 	HasWindow(size int) bool
+	// GetUnsentSize returns the bytes from Append that wait for the client, by which a long body can be paced.
+	GetUnsentSize() int
 	// Prefetch starts to load the stream into the processor's cache.
 	Prefetch()
 }

@@ -96,7 +96,7 @@ func (p http1Protocol) addHead(output *batch, s *stream) {
 		output.addText(response.contentLength)
 		output.addText("\r\n")
 	}
-	if s.isChunked = response.bodySize == streamedSize && !s.isHTTP10; s.isChunked {
+	if s.isChunked = response.bodySize == streamedSize && response.contentLength == "" && !s.isHTTP10; s.isChunked {
 		output.addText("Transfer-Encoding: chunked\r\n")
 	}
 	if p.isClosing && len(p.streams) == 1 {

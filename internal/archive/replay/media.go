@@ -1,0 +1,110 @@
+package replay
+
+import (
+	"context"
+	"slices"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/media"
+	"vaselka/internal/media/fmp4"
+	"vaselka/internal/transport/httpserver"
+)
+
+const mediaType = "video/mp4"
+
+type mediaKey struct {
+	id   archive.RecordingID
+	kind resourceKind
+	rung string
+	segmentName
+	// isMissing separates an estimate from the segment that may replace it.
+	isMissing bool
+}
+
+// loadMedia returns a segment, its init section or its placeholder. It consults the index first, so the cache serves nothing that has expired.
+func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, request *request) (*httpserver.Response, error) {
+	segment, err := recording.FindSegment(ctx, request.number)
+	if err != nil {
+		if !recording.IsEnded && request.number >= recording.GetEndNumber() {
+			return nil, errNotRecordedYet
+		}
+		return nil, err
+	}
+	if request.segmentName != getSegmentName(segment) && request.kind != kindInit {
+		return nil, errNotRecorded
+	}
+	selected := source{request.rung, segment.FindInitSection(request.rung), segment.FindExtent(request.rung)}
+	return s.loadSource(ctx, recording.ID, segment, selected, request.kind)
+}
+
+func (s *Service) loadSource(ctx context.Context, id archive.RecordingID, segment *archive.Segment, selected source, kind resourceKind) (*httpserver.Response, error) {
+	if selected.initSection == nil || selected.extent.Size == 0 && (kind == kindSegment || kind == kindInBandSegment) {
+		return nil, errNotRecorded
+	}
+	key := mediaKey{id, kind, selected.rung, getSegmentName(segment), segment.IsMissing}
+	return s.loadResponse(ctx, key, func(ctx context.Context) (fields []httpserver.Field, body []byte, err error) {
+		switch kind {
+		case kindInit:
+			body = selected.initSection
+		case kindSegment, kindInBandSegment:
+			body, err = s.archive.ReadMedia(ctx, id, selected.extent)
+		default:
+			body, err = s.buildGap(ctx, segment, selected.initSection)
+		}
+		if err == nil && (kind == kindInBandSegment || kind == kindInBandGap) {
+			body, err = addParameterSets(segment, selected.initSection, body)
+		}
+		if segment.IsMissing {
+			return buildFields(mediaType, finalLifetime), body, err
+		}
+		return buildFields(mediaType, mediaLifetime), body, err
+	})
+}
+
+// readSegment returns the bytes of a source that has media, through the cache.
+func (s *Service) readSegment(ctx context.Context, id archive.RecordingID, segment *archive.Segment, selected source) ([]byte, error) {
+	response, err := s.loadSource(ctx, id, segment, selected, kindSegment)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body()[0], nil
+}
+
+// addParameterSets makes a segment decodable by a client that keeps the first init section of a playlist, as ffmpeg does.
+func addParameterSets(segment *archive.Segment, initSection, data []byte) ([]byte, error) {
+	format, err := fmp4.ReadFormat(initSection)
+	if err != nil {
+		return nil, err
+	}
+	splice := fmp4.Splice{FirstSequenceNumber: fmp4.CalculateSequenceNumber(media.Position{Sequence: segment.Sequence}), ParameterSets: fmp4.ReadParameterSets(format)}
+	return splice.AppendSegment(nil, initSection, data)
+}
+
+// buildGap returns a gray picture and silence. Some players request a gap in spite of its mark, and stop after an error.
+func (s *Service) buildGap(ctx context.Context, segment *archive.Segment, initSection []byte) ([]byte, error) {
+	placeholder, err := s.loadPlaceholder(ctx, initSection)
+	if err != nil {
+		return nil, errNotRecorded
+	}
+	return slices.Concat(listGapChunks(placeholder, segment)...), nil
+}
+
+type placeholderKey struct{ initSection string }
+
+// loadPlaceholder fails for a format that has none, such as interlaced video.
+func (s *Service) loadPlaceholder(ctx context.Context, initSection []byte) (*fmp4.Placeholder, error) {
+	const placeholderSize = 32 << 10
+	return loadCached(ctx, s.responses, placeholderKey{string(initSection)}, func(context.Context) (*fmp4.Placeholder, int, error) {
+		placeholder, err := fmp4.NewPlaceholder(initSection)
+		return placeholder, placeholderSize, err
+	})
+}
+
+func listGapChunks(placeholder *fmp4.Placeholder, segment *archive.Segment) (chunks [][]byte) {
+	position, endTime, partTicks := media.Position{Sequence: segment.Sequence}, segment.MediaTime+segment.Duration, media.DurationToTicks(media.PartTarget)
+	for startTime := segment.MediaTime; startTime < endTime; startTime += partTicks {
+		chunks = placeholder.AppendPart(chunks, position, startTime, min(startTime+partTicks, endTime))
+		position.Part++
+	}
+	return chunks
+}

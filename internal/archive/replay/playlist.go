@@ -1,0 +1,182 @@
+package replay
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/httpserver"
+)
+
+const (
+	// minTargetDuration, in seconds, is the interval at which players reload a playlist that grows. They reload all of it.
+	minTargetDuration = 4
+	// maxDateError is the most by which a date that players derive from the durations may differ from the capture date.
+	maxDateError = 5 * time.Millisecond
+	// maxDiscontinuityStep bounds the tags between two segments. Only the numbers of a restored cluster differ by more.
+	maxDiscontinuityStep = 64
+)
+
+// selectPlaylistRange returns the segments that a request's playlists list.
+func (s *Service) selectPlaylistRange(ctx context.Context, recording *archive.Recording, request *request) (*archive.Recording, segmentRange, error) {
+	startDate, endDate, err := s.resolveDates(ctx, recording, request.selection)
+	if err == nil {
+		recording, err = s.waitForDate(ctx, recording, startDate.Add(time.Microsecond))
+	}
+	if err != nil {
+		return nil, segmentRange{}, err
+	}
+	listed, err := findRange(ctx, recording, startDate, endDate)
+	return recording, listed, err
+}
+
+// buildMultivariant lists every recorded rung under each base URL in turn.
+func (s *Service) buildMultivariant(ctx context.Context, recording *archive.Recording, request *request, baseURLs []string) (*httpserver.Response, error) {
+	recording, _, err := s.selectPlaylistRange(ctx, recording, request)
+	if err != nil {
+		return nil, err
+	}
+	playlist, query := hls.BuildMultivariantPlaylist(recording.Ladder, baseURLs...), request.formatQuery()
+	for index := range playlist.Variants {
+		playlist.Variants[index].URI += query
+	}
+	fields := []httpserver.Field{{Name: "Content-Type", Value: hls.ContentType}, frontend.NoStoreField, frontend.AllowOriginField}
+	fields, body := encodeText(fields, playlist.Render(), request.AcceptsGzip)
+	return httpserver.NewResponse(http.StatusOK, fields, body), nil
+}
+
+// encodeText returns the fields and the body for a text.
+func encodeText(fields []httpserver.Field, text []byte, acceptsGzip bool) ([]httpserver.Field, []byte) {
+	if fields = append(fields, frontend.VaryField); acceptsGzip {
+		return append(fields, frontend.GzipField), bytes.Clone(frontend.Compress(text))
+	}
+	return fields, text
+}
+
+type playlistKey struct {
+	stateKey
+	segmentRange
+	rung                  string
+	isInBand, acceptsGzip bool
+}
+
+func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording, request *request) (*httpserver.Response, error) {
+	rung, err := findRung(recording, request.rung)
+	if err != nil {
+		return nil, err
+	}
+	recording, listed, err := s.selectPlaylistRange(ctx, recording, request)
+	if err != nil {
+		return nil, err
+	}
+	key := playlistKey{getStateKey(recording), listed, rung.Name, request.isInBand, request.AcceptsGzip}
+	return s.loadResponse(ctx, key, func(ctx context.Context) ([]httpserver.Field, []byte, error) {
+		cues, err := s.listCues(ctx, recording)
+		if err != nil {
+			return nil, nil, err
+		}
+		writer := playlistWriter{rung: rung, allowsInBand: request.isInBand}
+		for segment, err := range recording.Segments(ctx, listed.firstNumber, listed.endNumber) {
+			if err != nil {
+				return nil, nil, err
+			}
+			if writer.previous == nil {
+				writer.appendHead(recording, segment, listed.isFinal)
+			}
+			writer.appendSegment(segment)
+		}
+		writer.appendTail(cues, listed.isFinal)
+		fields, body := encodeText(buildFields(hls.ContentType, selectLifetime(listed.isFinal)), writer.text, request.AcceptsGzip)
+		return fields, body, nil
+	})
+}
+
+// playlistWriter renders the media playlist of one rung.
+type playlistWriter struct {
+	rung media.Rung
+	// allowsInBand makes isInBand true from the first change of the init section.
+	allowsInBand, isInBand bool
+	text                   []byte
+	previous               *archive.Segment
+	initSection            []byte
+	// impliedDate is the date that a player derives for the next segment.
+	impliedDate time.Time
+	dates       dateSpan
+}
+
+// dateSpan is the smallest interval that has some segments, whose dates need not ascend.
+type dateSpan struct{ startDate, endDate time.Time }
+
+func (s *dateSpan) addSegment(segment *archive.Segment) {
+	if s.startDate.IsZero() || segment.Date.Before(s.startDate) {
+		s.startDate = segment.Date
+	}
+	if endDate := segment.GetEndDate(); endDate.After(s.endDate) {
+		s.endDate = endDate
+	}
+}
+
+// overlapsCue includes the cues that ended up to margin before the span.
+func (s *dateSpan) overlapsCue(cue media.Cue, margin time.Duration) bool {
+	return cue.StartDate.Before(s.endDate) && !cue.EffectiveEndDate().Before(s.startDate.Add(-margin))
+}
+
+func (w *playlistWriter) appendHead(recording *archive.Recording, first *archive.Segment, isFinal bool) {
+	w.text = fmt.Appendf(w.text, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
+		max(recording.TargetDuration, minTargetDuration), first.Number, first.DiscontinuityCount)
+	// Once retention has removed segments, a playlist that grows also slides, and so has no type.
+	if isFinal {
+		w.text = append(w.text, "#EXT-X-PLAYLIST-TYPE:VOD\n"...)
+	} else if recording.FirstNumber == 0 {
+		w.text = append(w.text, "#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-START:TIME-OFFSET=0\n"...)
+	}
+}
+
+func (w *playlistWriter) appendSegment(segment *archive.Segment) {
+	isDiscontinuous := w.previous != nil && segment.FollowsDiscontinuity(w.previous)
+	if isDiscontinuous {
+		// Each segment keeps its live discontinuity sequence number, so that it is the same in a playlist that has slid.
+		step := segment.DiscontinuityCount - w.previous.DiscontinuityCount
+		if step == 0 || step > maxDiscontinuityStep {
+			step = 1
+		}
+		w.text = append(w.text, slices.Repeat([]byte("#EXT-X-DISCONTINUITY\n"), int(step))...)
+	}
+	selected := selectSource(segment, w.rung)
+	if w.previous == nil || !bytes.Equal(selected.initSection, w.initSection) {
+		w.text = append(appendMediaName(append(w.text, `#EXT-X-MAP:URI="`...), kindInit, selected.rung, getSegmentName(segment)), "\"\n"...)
+		w.initSection, w.isInBand = selected.initSection, w.allowsInBand && w.previous != nil
+	}
+	if isDiscontinuous || segment.Date.Sub(w.impliedDate).Abs() > maxDateError {
+		w.impliedDate = segment.Date.Truncate(time.Millisecond)
+		w.text = hls.AppendDateTag(w.text, w.impliedDate)
+	}
+	kind, inBandKind := kindSegment, kindInBandSegment
+	if selected.extent.Size == 0 {
+		kind, inBandKind, w.text = kindGap, kindInBandGap, append(w.text, "#EXT-X-GAP\n"...)
+	}
+	if w.isInBand {
+		kind = inBandKind
+	}
+	w.text = append(appendMediaName(hls.AppendDurationTag(w.text, segment.Duration), kind, selected.rung, getSegmentName(segment)), '\n')
+	w.previous, w.impliedDate = segment, w.impliedDate.Add(media.TicksToDuration(segment.Duration))
+	w.dates.addSegment(segment)
+}
+
+func (w *playlistWriter) appendTail(cues []media.Cue, isFinal bool) {
+	for _, cue := range cues {
+		if w.dates.overlapsCue(cue, 0) {
+			w.text = hls.AppendCueTag(w.text, cue)
+		}
+	}
+	if isFinal {
+		w.text = append(w.text, "#EXT-X-ENDLIST\n"...)
+	}
+}

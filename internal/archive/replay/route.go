@@ -1,0 +1,87 @@
+package replay
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/transport/httpserver"
+)
+
+// ffmpegUserAgent starts the User-Agent of ffmpeg, and mpvUserAgent that of a player which uses its HLS client.
+const (
+	ffmpegUserAgent = "Lavf"
+	mpvUserAgent    = "libmpv"
+)
+
+var errNoEdge = refusal{frontend.NewRetryLater(frontend.ReasonOverloaded, "no edge is available")}
+
+// Route answers a request at a router. It implements router.ReplayRouter.
+func (s *Service) Route(ctx context.Context, original frontend.ReplayRequest, selectBaseURLs func() []string) *httpserver.Response {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	response, err := s.buildRoute(ctx, original, selectBaseURLs)
+	if err != nil {
+		response = s.describeError(err)
+	}
+	s.countResponse(response)
+	return response
+}
+
+func (s *Service) countResponse(response *httpserver.Response) {
+	s.responseCount.WithLabelValues(strconv.Itoa(response.Status())).Inc()
+	s.sentSize.Add(float64(max(response.BodySize(), 0)))
+}
+
+func (s *Service) buildRoute(ctx context.Context, original frontend.ReplayRequest, selectBaseURLs func() []string) (*httpserver.Response, error) {
+	request, err := parseRequest(original)
+	if err != nil {
+		return nil, err
+	}
+	if request.kind > kindOverview {
+		return nil, errUnknownPath
+	}
+	if request.isLatest {
+		if request.id.BroadcastID, err = s.findLatestBroadcast(ctx, request.ChannelID); err != nil {
+			return nil, err
+		}
+	}
+	recording, err := s.readRecording(ctx, request.id)
+	if err != nil {
+		return nil, err
+	}
+	// The router makes the checks that need only the index, so that a refusal takes one request.
+	switch request.kind {
+	case kindClip:
+		if request.cueID == "" && request.endDate.IsZero() && !recording.IsEnded {
+			request.endDate = recording.EndDate // The file must not grow between two requests for its ranges.
+		}
+		if request.rung != "" {
+			_, err = findRung(recording, request.rung)
+		}
+		if err == nil {
+			_, _, err = s.selectClipRange(ctx, recording, request)
+		}
+	case kindThumbnail:
+		_, _, _, err = s.findSegmentAt(ctx, recording, request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	baseURLs := selectBaseURLs()
+	if len(baseURLs) == 0 {
+		return nil, errNoEdge
+	}
+	for index := range baseURLs {
+		baseURLs[index] += request.id.BroadcastID.String() + "/"
+	}
+	if request.kind == kindMultivariant {
+		request.isInBand = request.isInBand || strings.HasPrefix(request.UserAgent, ffmpegUserAgent) || strings.HasPrefix(request.UserAgent, mpvUserAgent)
+		return s.buildMultivariant(ctx, recording, request, baseURLs)
+	}
+	// The name is one of fixedNames, and the query is escaped.
+	location := httpserver.Field{Name: "Location", Value: baseURLs[0] + request.name + request.formatQuery()}
+	return httpserver.NewResponse(http.StatusFound, []httpserver.Field{location, frontend.NoStoreField, frontend.AllowOriginField}), nil
+}

@@ -1,0 +1,155 @@
+package replay
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/media"
+	"vaselka/internal/transport/httpserver"
+)
+
+const (
+	// maxRecordingDelay is the longest time from a moment to its recording for which a request waits.
+	maxRecordingDelay = 8 * time.Second
+	// maxKeyframeDistance is the number of segments by which a range is extended to start with a keyframe.
+	maxKeyframeDistance = 30
+)
+
+// segmentRange is the segments with numbers in [firstNumber, endNumber).
+type segmentRange struct {
+	firstNumber, endNumber uint64
+	// isFinal reports that the broadcast will add no segment to the range.
+	isFinal bool
+}
+
+// resolveDates returns the dates of a selection. Those of a cue span all of its revisions.
+func (s *Service) resolveDates(ctx context.Context, recording *archive.Recording, selected selection) (startDate, endDate time.Time, _ error) {
+	if selected.cueID == "" {
+		return selected.startDate, selected.endDate, nil
+	}
+	cues, err := s.listCues(ctx, recording)
+	if err != nil {
+		return startDate, endDate, err
+	}
+	for _, cue := range cues {
+		if cue.ID != selected.cueID {
+			continue
+		}
+		if startDate.IsZero() {
+			startDate = cue.StartDate
+		} else if cue.Revision <= 1 && cue.StartDate.After(startDate) { // An encoder has used the ID again.
+			break
+		}
+		endDate = cue.EffectiveEndDate()
+	}
+	if startDate.IsZero() {
+		return startDate, endDate, newRefusal(http.StatusNotFound, "cue is %.40q, expected the ID of a cue that the recording has", selected.cueID)
+	}
+	// A cue that ended before its first frame still has a moment.
+	return startDate, startDate.Add(max(endDate.Sub(startDate), time.Millisecond)), nil
+}
+
+// findRange returns the whole segments that cover the dates, from one that starts with a keyframe. A zero date is no limit.
+func findRange(ctx context.Context, recording *archive.Recording, startDate, endDate time.Time) (segmentRange, error) {
+	firstNumber, endNumber, err := recording.FindNumbers(ctx, startDate, endDate)
+	if err != nil {
+		return segmentRange{}, err
+	}
+	if firstNumber == endNumber {
+		return segmentRange{}, describeEmptyRange(ctx, recording)
+	}
+	firstNumber, err = findKeyframeSegment(ctx, recording, firstNumber)
+	return segmentRange{firstNumber, endNumber, recording.IsEnded || !endDate.IsZero() && !recording.EndDate.Before(endDate)}, err
+}
+
+func describeEmptyRange(ctx context.Context, recording *archive.Recording) error {
+	first, err := recording.FindSegment(ctx, recording.FirstNumber)
+	if err != nil {
+		return err
+	}
+	return newRefusal(http.StatusNotFound, "the recording has no media at the requested dates: it spans %s to %s", formatDate(first.Date), formatDate(recording.EndDate))
+}
+
+// findKeyframeSegment returns the last segment up to number at which every rung can be decoded, or number if none is near.
+func findKeyframeSegment(ctx context.Context, recording *archive.Recording, number uint64) (uint64, error) {
+	for candidate := number; candidate+maxKeyframeDistance >= number; candidate-- {
+		segment, err := recording.FindSegment(ctx, candidate)
+		if err != nil || isAccessPoint(segment) {
+			return candidate, err
+		}
+		if candidate == recording.FirstNumber {
+			break
+		}
+	}
+	return number, nil
+}
+
+func isAccessPoint(segment *archive.Segment) bool {
+	for _, extent := range segment.Extents {
+		if extent.Size > 0 && !extent.IsIndependent {
+			return false
+		}
+	}
+	return true
+}
+
+// waitForDate returns a state of the recording that has ended or reaches date, which a client may have seen live a moment ago.
+func (s *Service) waitForDate(ctx context.Context, recording *archive.Recording, date time.Time) (_ *archive.Recording, err error) {
+	for deadline := time.Now().Add(maxRecordingDelay); err == nil && !recording.IsEnded && recording.EndDate.Before(date); {
+		if remaining := date.Sub(recording.EndDate); remaining > maxRecordingDelay || time.Now().After(deadline) {
+			message := "the recording does not reach " + formatDate(date) + " yet: it ends at " + formatDate(recording.EndDate)
+			return nil, refusal{frontend.NewError(http.StatusConflict, message, httpserver.Field{Name: "Retry-After", Value: strconv.Itoa(int(remaining.Seconds()) + 1)})}
+		}
+		time.Sleep(stateLifetime / 2)
+		recording, err = s.readRecording(ctx, recording.ID)
+	}
+	return recording, err
+}
+
+// findRung returns the recorded rung of the given name.
+func findRung(recording *archive.Recording, name string) (media.Rung, error) {
+	if index := recording.Ladder.FindRung(name); index >= 0 {
+		return recording.Ladder[index], nil
+	}
+	var names []string
+	for _, rung := range recording.Ladder {
+		names = append(names, rung.Name)
+	}
+	return media.Rung{}, newRefusal(http.StatusNotFound, "rung is %.40q, expected one of %q", name, names)
+}
+
+// source is the rung of a segment that stands for a requested rung.
+type source struct {
+	rung        string
+	initSection []byte
+	// extent has the Size 0 in a gap.
+	extent archive.Extent
+}
+
+// selectSource returns the requested rung if the segment has its media. Otherwise it returns the highest rung below it
+// that has media, or else the lowest one, so that each rung plays through a change of the ladder. In a gap, every rung qualifies.
+func selectSource(segment *archive.Segment, requested media.Rung) (selected source) {
+	isGap := !hasMedia(segment)
+	for _, rung := range segment.Format.Ladder {
+		extent := segment.FindExtent(rung.Name)
+		if (isGap || extent.Size > 0) && (selected.rung == "" || rung.Name == requested.Name || rung.Bitrate <= requested.Bitrate) {
+			if selected = (source{rung.Name, segment.FindInitSection(rung.Name), extent}); rung.Name == requested.Name {
+				break
+			}
+		}
+	}
+	return selected
+}
+
+func hasMedia(segment *archive.Segment) bool {
+	for _, extent := range segment.Extents {
+		if extent.Size > 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,190 @@
+package replay
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/transport/httpserver"
+)
+
+const (
+	// A worker holds at most maxQueuedCount requests, each for at most queueTimeout, and loads at most maxLoadCount at once.
+	maxQueuedCount = 4096
+	maxLoadCount   = 128
+	queueTimeout   = 2 * time.Second
+	// maxDownloadCount bounds the clips that a worker sends. One is aborted after downloadTimeout without progress.
+	maxDownloadCount = 128
+	downloadTimeout  = time.Minute
+	// maxUnsentSize is the backlog of a clip above which its next chunk is not read.
+	maxUnsentSize = 256 << 10
+	// expectedSize is charged for a load until its size is known.
+	expectedSize = 128 << 10
+)
+
+var overloadedResponse = frontend.NewRetryLater(frontend.ReasonOverloaded, "live viewers leave this edge no capacity for recordings")
+
+// worker implements frontend.ReplayWorker. It starts loads in the order of their arrival, while the allowance lasts.
+// They run on other goroutines.
+type worker struct {
+	service   *Service
+	server    httpserver.Worker
+	readLink  func() httpserver.Link
+	allowance allowance
+	queue     []*exchange
+	// downloads holds the clips that wait for their clients. downloadCount includes those that are queued or loading.
+	downloads                []*exchange
+	loadCount, downloadCount int
+}
+
+// exchange is a request whose response is not complete.
+type exchange struct {
+	stream   httpserver.Stream
+	request  *request
+	deadline time.Time
+	// readChunk is nil until the head of a long response has been sent.
+	readChunk func(context.Context) ([]byte, bool, error)
+}
+
+// NewWorker returns the state for one worker of an edge. readLink returns that worker's share of the link.
+func (s *Service) NewWorker(server httpserver.Worker, readLink func() httpserver.Link) frontend.ReplayWorker {
+	return &worker{service: s, server: server, readLink: readLink, allowance: allowance{updatedAt: time.Now()}}
+}
+
+// ServeRequest implements frontend.ReplayWorker.
+func (w *worker) ServeRequest(stream httpserver.Stream, original frontend.ReplayRequest) (response *httpserver.Response) {
+	request, err := parseRequest(original)
+	switch {
+	case err != nil:
+		response = w.service.describeError(err)
+	case len(w.queue) >= maxQueuedCount:
+		response = overloadedResponse
+	default:
+		w.queue = append(w.queue, &exchange{stream: stream, request: request, deadline: time.Now().Add(queueTimeout)})
+		w.startLoads()
+		return nil
+	}
+	w.service.countResponse(response)
+	return response
+}
+
+// Tick implements frontend.ReplayWorker.
+func (w *worker) Tick(now time.Time) {
+	w.allowance.update(now, w.server.Usage(), w.readLink())
+	isAbandoned := func(pending *exchange) bool {
+		if !pending.stream.IsCanceled() && now.Before(pending.deadline) {
+			return false
+		}
+		w.failExchange(pending, overloadedResponse)
+		return true
+	}
+	w.queue = slices.DeleteFunc(w.queue, isAbandoned)
+	w.downloads = slices.DeleteFunc(w.downloads, func(download *exchange) bool { return isAbandoned(download) || w.resumeDownload(download) })
+	w.startLoads()
+}
+
+// resumeDownload queues the next chunk, and reports whether download has stopped waiting.
+func (w *worker) resumeDownload(download *exchange) bool {
+	if download.stream.GetUnsentSize() > maxUnsentSize {
+		return false
+	}
+	switch refusal := download.request.CheckAccess(); {
+	case refusal == nil:
+		w.queue = append(w.queue, download)
+	case refusal.Status() == http.StatusServiceUnavailable:
+		return false
+	default:
+		w.failExchange(download, refusal)
+	}
+	return true
+}
+
+func (w *worker) startLoads() {
+	for len(w.queue) > 0 && w.allowance.size > 0 && w.loadCount < maxLoadCount {
+		next := w.queue[0]
+		w.queue[0], w.queue = nil, w.queue[1:]
+		w.loadCount++
+		w.allowance.size -= requestCost + expectedSize
+		go w.runLoad(next)
+	}
+}
+
+// runLoad is the only method that does not run on the worker.
+func (w *worker) runLoad(pending *exchange) {
+	ctx, cancel := context.WithTimeout(context.Background(), loadTimeout)
+	defer cancel()
+	var (
+		result = reply{readChunk: pending.readChunk}
+		chunk  []byte
+		isLast bool
+		err    error
+	)
+	if result.readChunk == nil {
+		result, err = w.service.buildReply(ctx, pending.request)
+	}
+	// The head waits for the first chunk, so that an archive that cannot be read is a 503.
+	if err == nil && result.readChunk != nil {
+		chunk, isLast, err = result.readChunk(ctx)
+	}
+	if err != nil {
+		result = reply{response: w.service.describeError(err)}
+	}
+	w.server.Post(func() {
+		w.loadCount--
+		w.allowance.size += expectedSize
+		if result.response == nil || w.sendHead(pending, result) {
+			w.sendChunk(pending, chunk, isLast)
+		}
+		w.startLoads()
+	})
+}
+
+// sendHead sends a whole response, or the head of a long one. It reports whether chunks follow.
+func (w *worker) sendHead(pending *exchange, result reply) bool {
+	refusal := pending.request.CheckAccess()
+	switch {
+	case refusal != nil:
+		w.failExchange(pending, refusal)
+	case result.response.Status() >= http.StatusBadRequest:
+		w.failExchange(pending, result.response)
+	case result.readChunk == nil:
+		w.allowance.size -= float64(result.response.BodySize())
+		w.service.countResponse(result.response)
+		pending.stream.Respond(result.response, httpserver.PriorityNormal)
+	case w.downloadCount >= maxDownloadCount:
+		w.failExchange(pending, overloadedResponse)
+	default:
+		w.downloadCount++
+		w.service.countResponse(result.response)
+		pending.readChunk = result.readChunk
+		pending.stream.Begin(result.response)
+		return true
+	}
+	return false
+}
+
+func (w *worker) sendChunk(download *exchange, chunk []byte, isLast bool) {
+	w.allowance.size -= float64(len(chunk))
+	w.service.sentSize.Add(float64(len(chunk)))
+	download.stream.Append(chunk, nil)
+	if isLast {
+		w.downloadCount--
+		download.stream.End()
+		return
+	}
+	download.deadline = time.Now().Add(downloadTimeout)
+	w.downloads = append(w.downloads, download)
+}
+
+// failExchange sends an error, or aborts a response that has begun.
+func (w *worker) failExchange(pending *exchange, response *httpserver.Response) {
+	if pending.readChunk != nil {
+		w.downloadCount--
+		pending.stream.Abort()
+		return
+	}
+	w.service.countResponse(response)
+	pending.stream.Respond(response, httpserver.PriorityHigh)
+}

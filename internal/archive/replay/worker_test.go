@@ -1,0 +1,94 @@
+package replay
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/transport/httpserver"
+)
+
+// simulateAllowance returns the bytes of recordings that a worker sends in 10 s of unlimited demand.
+func simulateAllowance(liveUtilization, liveBitrate float64, link httpserver.Link) (totalSize float64) {
+	const responseSize, tick = 350_000, 10 * time.Millisecond
+	now, usage := time.Unix(0, 0), httpserver.Usage{IsSpareDurationKnown: true}
+	budget := allowance{updatedAt: now}
+	for range 1000 {
+		sentSize := 0.0
+		for ; budget.size > 0; budget.size -= responseSize {
+			sentSize += responseSize
+		}
+		now, totalSize = now.Add(tick), totalSize+sentSize
+		usage.SpareDuration += max(time.Duration((1-liveUtilization)*float64(tick)-sentSize*float64(byteCost)), 0)
+		usage.SentSize += int64(sentSize + liveBitrate/8*tick.Seconds())
+		budget.update(now, usage, link)
+	}
+	return totalSize
+}
+
+func TestRecordingsTakeOnlyWhatLiveViewersLeave(t *testing.T) {
+	unlimited, gigabit := httpserver.Link{PacingBitrate: math.Inf(1)}, httpserver.Link{PacingBitrate: 1e9}
+	for _, liveUtilization := range []float64{0, 0.3, 0.6} {
+		replayUtilization := simulateAllowance(liveUtilization, 0, unlimited) * byteCost.Seconds() / 10
+		assert.Less(t, liveUtilization+replayUtilization, 1-reservedTimeShare)
+		assert.Greater(t, replayUtilization, 0.4*(1-reservedTimeShare-liveUtilization))
+	}
+	assert.Zero(t, simulateAllowance(0.75, 0, unlimited))
+	assert.Zero(t, simulateAllowance(0, 0.92e9, gigabit))
+	assert.Zero(t, simulateAllowance(0, 0, httpserver.Link{PacingBitrate: 1e9, IsCongested: true}))
+	assert.InDelta(t, 0.25e9, 8*simulateAllowance(0, 0.5e9, gigabit)/10, 0.15e9)
+}
+
+func TestCongestedEdgeRefusesRecordingsWithoutReadingThem(t *testing.T) {
+	f := startFixture(t, "", newVariedLog(t))
+	f.isCongested.Store(true)
+	require.Eventually(t, func() bool { return f.fetchRange("recording.json", "").status != http.StatusOK }, time.Minute, time.Millisecond)
+	received := f.fetchRange("72p/0.m4s", "")
+	assert.Equal(t, frontend.ReasonOverloaded, received.header.Get(frontend.ReasonHeader))
+	assert.Zero(t, f.store.mediaReadCount.Load())
+	f.isCongested.Store(false)
+	f.fetchBody("72p/0.m4s")
+}
+
+func TestViewersShareOneReadAndTheCacheIsBounded(t *testing.T) {
+	f := startFixture(t, "", newLargeLog(t))
+	var group sync.WaitGroup
+	for range 20 {
+		group.Go(func() { assert.Equal(t, http.StatusOK, f.fetchRange("144p/5.m4s", "").status) })
+	}
+	group.Wait()
+	assert.EqualValues(t, 1, f.store.mediaReadCount.Load())
+	f.fetchBody("clip.mp4")
+	f.service.responses.mutex.Lock()
+	defer f.service.responses.mutex.Unlock()
+	assert.InDelta(t, 7<<20, f.service.responses.size, 1<<20)
+	assert.Less(t, len(f.service.responses.entries), 30)
+}
+
+func TestCacheExpiresAndReleasesValues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		states := newCache(2*entryOverhead, time.Second)
+		load := func(key string) *httpserver.SharedBuffer {
+			value, err := loadCached(t.Context(), states, key, func(context.Context) (*httpserver.SharedBuffer, int, error) {
+				return new(httpserver.SharedBuffer), 0, nil
+			})
+			require.NoError(t, err)
+			return value
+		}
+		first, second := load("a"), load("b")
+		require.Same(t, first, load("a"))
+		load("c")
+		assert.Equal(t, [2]bool{false, true}, [2]bool{first.IsReleased(), second.IsReleased()}, "the least recently used value leaves")
+		time.Sleep(time.Second)
+		assert.NotSame(t, first, load("a"))
+		assert.Len(t, states.entries, 1)
+	})
+}

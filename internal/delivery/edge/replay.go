@@ -1,0 +1,42 @@
+package edge
+
+import (
+	"time"
+
+	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/transport/httpserver"
+)
+
+// startReplayRequest takes a request that authorize has accepted. It returns an immediate response, or nil once the replay worker has the stream.
+func (s *session) startReplayRequest(stream httpserver.Stream, request *httpserver.Request, target frontend.Target, entry CatalogEntry) *httpserver.Response {
+	if s.shard.replay == nil {
+		return frontend.NoArchiveResponse
+	}
+	parsed, arrival := frontend.NewReplayRequest(request, target, entry.ID), request.LatestArrival
+	// A recording has no writer whose barriers state the channel's privacy, so only a recent catalog allows it.
+	// A download outlasts its token's expiry, but no change of access.
+	parsed.CheckAccess = func() *httpserver.Response {
+		if !s.shard.edge.isCatalogRecent(time.Now()) {
+			return frontend.StaleCatalogResponse
+		}
+		current := s.shard.edge.findChannel(target.Channel)
+		switch {
+		case !current.Exists && !current.AbsentAt.IsZero():
+			return frontend.NoSuchChannelResponse
+		case current.ID == 0 || current.ID != entry.ID:
+			return frontend.StaleCatalogResponse
+		}
+		return s.authorize(target.Token, target.Channel, current, arrival)
+	}
+	if refusal := parsed.CheckAccess(); refusal != nil {
+		return refusal
+	}
+	return s.shard.replay.ServeRequest(stream, parsed)
+}
+
+// readWorkerLink returns the link with one worker's share of its rate.
+func (e *Edge) readWorkerLink() httpserver.Link {
+	link := e.admission.Status().Link
+	link.PacingBitrate /= float64(len(e.shards))
+	return link
+}

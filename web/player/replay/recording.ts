@@ -1,0 +1,172 @@
+// Fetches the resources of a recording from its edges. Dates are in Unix milliseconds.
+
+import type { ListedCue, Rung } from "../core/index.js";
+import { parseMultivariant } from "../core/multivariant.js";
+
+/** What a seek bar shows. */
+export interface Overview {
+  startDate: number;
+  /** It advances until isEnded. */
+  endDate: number;
+  isEnded: boolean;
+  /** One for each cue, in ascending order. */
+  markers: { date: number; title: string }[];
+}
+
+export interface RecordedRung extends Rung {
+  /** In base64. */
+  initSection: string;
+}
+
+export interface RecordedSegment {
+  number: number;
+  /** Its file name, without the extension. */
+  name: string;
+  date: number;
+  durationMs: number;
+  followsDiscontinuity?: boolean;
+  /** It does not start with a keyframe. */
+  isDependent?: boolean;
+  formatIndex: number;
+  /** In bytes, for each rung of its format. All are 0 in a gap. */
+  sizes: number[];
+}
+
+/** About a minute of the recording's index. */
+export interface SegmentWindow {
+  segments: RecordedSegment[];
+  formats: RecordedRung[][];
+  cues: ListedCue[];
+  nextNumber: number;
+  /** The broadcast has ended before nextNumber. */
+  isLast: boolean;
+}
+
+/** A server's answer that another attempt would not change. */
+export class RefusalError extends Error {}
+
+/** A request fails once it has had no bytes for this time. It exceeds the 2 s for which a busy edge queues a request. */
+const silenceTimeoutMs = 3000;
+const minRetryDelayMs = 250;
+const maxRetryDelayMs = 8000;
+
+/** Resolves after delayMs, and then throws if signal has aborted. */
+export async function sleep(delayMs: number, signal: AbortSignal): Promise<void> {
+  await new Promise((resolve) => setTimeout(resolve, delayMs));
+  signal.throwIfAborted();
+}
+
+/** Makes one request, and passes each piece of the body to handleChunk. */
+async function fetchBody(url: string, signal: AbortSignal, handleChunk: (chunk: Uint8Array<ArrayBuffer>) => void): Promise<void> {
+  const request = new AbortController();
+  const abortRequest = () => request.abort();
+  let timer = setTimeout(abortRequest, silenceTimeoutMs);
+  signal.throwIfAborted();
+  signal.addEventListener("abort", abortRequest);
+  try {
+    const response = await fetch(url, { referrerPolicy: "no-referrer", signal: request.signal });
+    if (!response.ok) throw new (response.status < 500 ? RefusalError : Error)((await response.text()).trim());
+    for (const reader = response.body!.getReader(); ;) {
+      const { value } = await reader.read();
+      signal.throwIfAborted();
+      if (!value) return;
+      clearTimeout(timer);
+      timer = setTimeout(abortRequest, silenceTimeoutMs);
+      handleChunk(value);
+    }
+  } finally {
+    clearTimeout(timer);
+    signal.removeEventListener("abort", abortRequest);
+    abortRequest();
+  }
+}
+
+async function fetchText(url: string, signal: AbortSignal): Promise<string> {
+  const decoder = new TextDecoder();
+  let text = "";
+  await fetchBody(url, signal, (chunk) => (text += decoder.decode(chunk, { stream: true })));
+  return text;
+}
+
+export class Recording {
+  readonly liveURL: string;
+  /** It is "latest" only until the router has answered. */
+  broadcastID: string;
+  /** The recording's directory on each edge that has not failed, the one in use first. */
+  #directories: string[] = [];
+
+  /** liveURL is a channel's /live/{channel}/index.m3u8. */
+  constructor(liveURL: string, broadcastID = "latest") {
+    [this.liveURL, this.broadcastID] = [liveURL, broadcastID];
+  }
+
+  /** index.m3u8 on a router. */
+  get playlistURL(): string {
+    return this.liveURL.replace(/\/live\/([^/?]+)\/index\.m3u8/, (_, channel) => `/replay/${channel}/${encodeURIComponent(this.broadcastID)}/index.m3u8`);
+  }
+
+  /** It is "" until the router has answered. */
+  get directory(): string {
+    return this.#directories[0] ?? "";
+  }
+
+  /** Asks the router for the edges. */
+  open(signal: AbortSignal): Promise<void> {
+    return this.#tryEdges(signal, async () => {});
+  }
+
+  fetchOverview(signal: AbortSignal): Promise<Overview> {
+    return this.#fetchDocument("recording.json", signal);
+  }
+
+  /** The window starts at a keyframe up to 10 s before date, so that caches share it. It is empty if the recording ends before that. */
+  fetchWindowAt(date: number, signal: AbortSignal): Promise<SegmentWindow> {
+    return this.#fetchDocument(`segments.json?date=${new Date(date - (date % 10_000)).toISOString()}`, signal);
+  }
+
+  fetchWindowAfter(previous: SegmentWindow, signal: AbortSignal): Promise<SegmentWindow> {
+    return this.#fetchDocument(`segments.json?number=${previous.nextNumber}`, signal);
+  }
+
+  /** handleChunk gets each byte once, also if the segment is requested again from another edge. */
+  fetchSegment(rungName: string, name: string, signal: AbortSignal, handleChunk: (chunk: Uint8Array<ArrayBuffer>) => void): Promise<void> {
+    let deliveredSize = 0;
+    return this.#tryEdges(signal, (directory) => {
+      let receivedSize = 0;
+      return fetchBody(`${directory}${rungName}/${name}.m4s`, signal, (chunk) => {
+        receivedSize += chunk.length;
+        const newSize = receivedSize - deliveredSize;
+        if (newSize <= 0) return;
+        deliveredSize = receivedSize;
+        handleChunk(chunk.subarray(-newSize));
+      });
+    });
+  }
+
+  #fetchDocument<Document>(name: string, signal: AbortSignal): Promise<Document> {
+    return this.#tryEdges(signal, async (directory) => JSON.parse(await fetchText(directory + name, signal)));
+  }
+
+  /** Moves to the next edge after each failure, and then asks the router again. It fails only with signal or a RefusalError. */
+  async #tryEdges<Result>(signal: AbortSignal, makeRequest: (directory: string) => Promise<Result>): Promise<Result> {
+    for (let delayMs = minRetryDelayMs; ;) {
+      let directory = this.directory;
+      try {
+        return await makeRequest((directory ||= await this.#findEdges(signal)));
+      } catch (error) {
+        if (signal.aborted || error instanceof RefusalError) throw error;
+        if (directory === this.directory) this.#directories.shift();
+      }
+      if (this.directory) continue;
+      await sleep(delayMs * (0.5 + Math.random()), signal);
+      delayMs = Math.min(2 * delayMs, maxRetryDelayMs);
+    }
+  }
+
+  async #findEdges(signal: AbortSignal): Promise<string> {
+    const { edges } = parseMultivariant(await fetchText(this.playlistURL, signal), this.playlistURL);
+    this.#directories = edges.map(({ server, directory }) => server + directory);
+    this.broadcastID = this.directory.split("/").at(-2)!;
+    return this.directory;
+  }
+}

@@ -1,0 +1,122 @@
+// Plays a recording through Media Source Extensions. A seek appends behind the buffer, so the picture stays until the new one is ready.
+
+import { readTiming } from "../boxes.js";
+import { MediaBuffer } from "../media-buffer.js";
+import { ignoresRotation, Rotator } from "../rotator.js";
+import { sleep } from "./recording.js";
+import { Replay, type Step } from "./replay.js";
+import { createPartSplitter, selectRung } from "./selection.js";
+
+const maxBufferSeconds = 10;
+const bufferPollIntervalMs = 100;
+/** An element stops up to this far before the end of its media. */
+const stallMarginSeconds = 0.5;
+/** The weight of a faster download in the throughput. A slower one replaces it. */
+const increaseWeight = 0.5;
+
+export class SourceReplay extends Replay {
+  readonly progressTimeoutMs = 5000;
+
+  #buffer;
+  #throughput = 0;
+  /** The position that the buffer has for the newest segment. It rises also when a seek goes back. */
+  #sequence = 0;
+  #discontinuityCount = 0;
+  #previousRungName = "";
+  /** The date behind the newest part, from which a download continues after a pause, and the element's time there. */
+  #end = { date: 0, time: 0 };
+  /** The newest segment, and how many of its parts the buffer has. */
+  #newest = { number: -1, partCount: 0 };
+  /** The element's time for targetDate, once the part with that date has been added. */
+  #targetTime?: number;
+
+  /** signal ends the observation of video. */
+  constructor(video: HTMLVideoElement, signal: AbortSignal) {
+    super(video);
+    this.#buffer = new MediaBuffer(video, {
+      handleNewSource: () => this.#holdPicture(), handleReplacement: () => {}, handleUpdate: () => this.update(),
+    }, ignoresRotation ? new Rotator(video, signal) : undefined);
+  }
+
+  override clear(): void {
+    super.clear();
+    this.#buffer.clear();
+    this.#end.time = 0;
+  }
+
+  update(): number {
+    const { video } = this;
+    const ranges = Array.from({ length: video.buffered.length }, (_, index) => ({ start: video.buffered.start(index), end: video.buffered.end(index) }));
+    if (this.#targetTime !== undefined) {
+      const time = this.#targetTime;
+      const range = ranges.find(({ end }) => end > time) ?? (this.isExhausted ? ranges.at(-1) : undefined);
+      if (range) [video.currentTime, video.playbackRate, this.#targetTime, this.targetDate] = [Math.max(time, range.start), 1, undefined, undefined];
+    } else if (this.targetDate === undefined && video.readyState < video.HAVE_FUTURE_DATA) {
+      // A rung that lacks a part, or a loss of audio, leaves a hole.
+      const index = ranges.findIndex(({ start }) => start > video.currentTime);
+      if (index === 0 || (index > 0 && ranges[index - 1].end - video.currentTime < stallMarginSeconds)) video.currentTime = ranges[index].start;
+    }
+    return Infinity;
+  }
+
+  protected getPicture() {
+    const { video } = this;
+    const [frame, isSeeking] = [this.#buffer.findDisplayedFrame(), this.targetDate !== undefined];
+    const isDrained = isSeeking ? this.#targetTime === undefined : this.#measureBuffer() < stallMarginSeconds && video.readyState < video.HAVE_FUTURE_DATA;
+    return {
+      hasEnded: this.isExhausted && isDrained, hasMedia: !isSeeking && this.#measureBuffer() > 2 * stallMarginSeconds,
+      frameDate: frame?.date, rung: frame?.rung, throughput: this.#throughput, error: video.error ?? this.#buffer.error,
+    };
+  }
+
+  protected async play(signal: AbortSignal): Promise<void> {
+    if (this.targetDate !== undefined) {
+      [this.#targetTime, this.#previousRungName, this.#newest] = [undefined, "", { number: -1, partCount: 0 }];
+      this.#holdPicture();
+    }
+    for await (const step of this.listSegments(this.targetDate ?? this.#end.date - 1, signal)) {
+      if (step.segment.number < this.#newest.number) continue;
+      while (this.targetDate === undefined && this.#measureBuffer() > maxBufferSeconds) await sleep(bufferPollIntervalMs, signal);
+      await this.#downloadSegment(step, signal);
+    }
+  }
+
+  #holdPicture(): void {
+    if (this.targetDate !== undefined) this.video.playbackRate = 0;
+  }
+
+  #measureBuffer(): number {
+    return this.#end.time - (this.targetDate === undefined ? this.video.currentTime : this.#targetTime ?? this.#end.time);
+  }
+
+  async #downloadSegment({ segment, rungs }: Step, signal: AbortSignal): Promise<void> {
+    const [isResumed, previousRungName] = [segment.number === this.#newest.number, this.#previousRungName];
+    const conditions = { throughput: this.#throughput, bufferMs: 1000 * this.#measureBuffer(), maxBitrate: this.maxBitrate, previousRungName };
+    const rung = selectRung(isResumed ? { ...segment, isDependent: true } : segment, rungs, conditions);
+    if (!isResumed) {
+      if (segment.followsDiscontinuity || !previousRungName) this.#discontinuityCount++;
+      [this.#sequence, this.#newest, this.#previousRungName] = [this.#sequence + 1, { number: segment.number, partCount: 0 }, rung?.name ?? ""];
+    }
+    if (!rung) return;
+    this.#buffer.addInitSection(rung, Uint8Array.from(atob(rung.initSection), (character) => character.charCodeAt(0)));
+    const [size, startTime] = [segment.sizes[rungs.indexOf(rung)], performance.now()];
+    let [partIndex, firstDecodeTime] = [0, NaN];
+    await this.recording.fetchSegment(rung.name, segment.name, signal, createPartSplitter(size, (data) => {
+      const { decodeTime, duration } = readTiming(data);
+      if (partIndex === 0) firstDecodeTime = decodeTime;
+      const part = {
+        sequence: this.#sequence, partIndex, date: segment.date + 1000 * (decodeTime - firstDecodeTime), durationMs: 1000 * duration,
+        discontinuityCount: this.#discontinuityCount, isIndependent: partIndex === 0 && !segment.isDependent,
+      };
+      if (++partIndex <= this.#newest.partCount) return;
+      this.#newest.partCount = partIndex;
+      this.#buffer.addPart(rung, part, data);
+      const { time, endTime, displayTime } = this.#buffer.findPart(part)!;
+      this.#end = { date: part.date + part.durationMs, time: endTime };
+      if (this.targetDate !== undefined && this.targetDate < this.#end.date) this.#targetTime ??= Math.max(time + (this.targetDate - part.date) / 1000, displayTime);
+    }));
+    // A segment from the browser's cache looks like a fast link, so one download raises the estimate by a bounded factor.
+    const throughput = Math.min((8000 * size) / (performance.now() - startTime), 8 * (this.#throughput || rung.bitrate));
+    this.#throughput = Math.min(throughput, this.#throughput ? this.#throughput + increaseWeight * (throughput - this.#throughput) : Infinity);
+  }
+}

@@ -1,0 +1,31 @@
+// The seek bar's decisions, without the DOM. Dates are in Unix milliseconds.
+
+import type { Overview } from "../player/replay/recording.js";
+import { formatSeconds } from "./time.js";
+
+type Marker = Overview["markers"][number];
+
+/** A viewer who is less far into a deal goes back to the one before it. */
+const restartMarginMs = 2000;
+/** A frame's date can be just before that of the seek. */
+const dateToleranceMs = 200;
+const maxThumbnailCount = 64;
+
+export function formatOffset(offsetMs: number): string {
+  return formatSeconds(Math.max(offsetMs, 0) / 1000);
+}
+
+export function findAdjacentMarker(markers: Marker[], date: number, direction: -1 | 1): Marker | undefined {
+  return direction < 0 ? markers.findLast((marker) => marker.date < date - restartMarginMs) : markers.find((marker) => marker.date > date + dateToleranceMs);
+}
+
+export function findNearMarker(markers: Marker[], date: number, maxDistanceMs: number): Marker | undefined {
+  const measureDistance = (marker: Marker) => Math.abs(marker.date - date);
+  return markers.filter((marker) => measureDistance(marker) <= maxDistanceMs).sort((a, b) => measureDistance(a) - measureDistance(b))[0];
+}
+
+/** Returns one of a few dates that are the same for all viewers, so that an edge decodes each thumbnail once. */
+export function roundThumbnailDate({ startDate, endDate }: Overview, date: number): number {
+  const stepMs = 1000 * 2 ** Math.max(Math.ceil(Math.log2((endDate - startDate) / 1000 / maxThumbnailCount)), 0);
+  return Math.max(Math.min(Math.round(date / stepMs), Math.ceil(endDate / stepMs) - 1) * stepMs, startDate);
+}
