@@ -31,9 +31,6 @@ func selectLowerLimit(a, b int) int {
 
 // findMaxRung returns the highest rung within the application's and the edge's limits, or else the lowest rung.
 func (s *session) findMaxRung() int {
-	if s.isPrefetching {
-		return 0
-	}
 	return s.findHighestRung(selectLowerLimit(s.config.MaxBitrate, s.bitrateCeiling))
 }
 

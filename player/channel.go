@@ -1,146 +1,116 @@
 package player
 
 import (
+	"path"
 	"slices"
 	"strings"
 	"time"
 )
 
-const (
-	// A prefetch ends when the part that playback awaits is maxPrefetchLag late, and starts again after prefetchPause.
-	maxPrefetchLag = 700 * time.Millisecond
-	prefetchPause  = 10 * time.Second
-	// minPrefetchThroughput is a multiple of the lowest rung. It suffices for both channels and their keyframes.
-	minPrefetchThroughput = 3
-	// swipeQuery gives a viewer who was already watching precedence over new ones at a full edge.
-	swipeQuery = "swipe=1"
-)
+// swipeQuery gives a viewer who was already watching precedence over new ones at a full edge.
+const swipeQuery = "swipe=1"
 
-// prefetch is the channel that the viewer will probably watch next.
-type prefetch struct {
-	source *Source
-	// session is nil while the link lacks the capacity for it.
-	session    *session
-	resumeTime time.Duration
-}
-
-// Prefetch keeps the newest media of another channel on its lowest rung, so that ChangeChannel displays it at once.
-// That costs the link and an edge as much as a second viewer, so it is suspended while either is short of capacity.
-// A later call replaces the channel, and the empty URL stops prefetching.
-func (p *Player) Prefetch(now time.Duration, url string) (err error) {
+// Prefetch prepares a ChangeChannel to url: it finds that channel's edges, and connects to the first. It loads no media,
+// which would be past its deadline within a second. A later call replaces the channel, and the empty URL ends that.
+func (p *Player) Prefetch(_ time.Duration, url string) (err error) {
 	var source *Source
 	if url != "" {
-		if source, err = parseSource(url); err != nil || p.prefetch.isFor(source) {
+		if source, err = parseSource(url); err != nil {
 			return err
 		}
 	}
-	p.stopPrefetch(now)
-	p.prefetch = prefetch{source: source}
-	p.maintainPrefetch(now)
+	if p.nextSource = source; !p.route.isAwaited && !p.route.isFor(source) {
+		p.clearRoute()
+	}
 	return nil
 }
 
 // ChangeChannel plays the multivariant playlist at url in place of the current channel, even if that has ended. It
-// keeps the estimates of the link, and the connection if that edge serves the new channel. A Decoder must be ready
-// for the new channel's media, which it gets during the call if that was prefetched.
+// keeps the estimates of the link, and the connection if that edge serves the new channel. It needs no router while the
+// current edge works.
 func (p *Player) ChangeChannel(now time.Duration, url string) error {
 	source, err := parseSource(url)
 	if err != nil {
 		return err
 	}
-	if kept := p.current.describeActive(now); kept.id != 0 && !p.current.isRefused() {
-		p.releasePrevious()
-		p.previous = kept
+	previous := &p.current
+	now = previous.advance(now)
+	p.recordEdges()
+	// A bitrate ceiling marks a full edge, and the router may know a better one.
+	isEdgeFull := previous.bitrateCeiling != 0
+	if !p.route.isFor(source) || isEdgeFull || p.route.step == stepFinished && p.route.multivariant == nil {
+		p.clearRoute()
 	}
-	p.current.stop(now)
-	next := p.prefetch.session
-	if next == nil || !p.prefetch.isFor(source) || next.isRefused() || next.state == StateEnded {
-		p.stopPrefetch(now)
-		if p.previous.id != 0 {
-			source.Query = strings.TrimPrefix(source.Query+"&"+swipeQuery, "&")
-		}
-		next = new(p.newSession(source))
-		next.failover.nextAttemptTime = now
+	if active := previous.findActive(); active != nil && now < previous.silenceDeadline() && !previous.isRefused() {
+		previous.keepIdle(active)
 	}
-	next.isPrefetching, next.strategy, next.stallCount = false, p.current.strategy, p.current.stallCount
-	p.current, p.prefetch = *next, prefetch{}
-	p.current.handleTimer(now)
+	previous.stop(now)
+	next := p.newSession(source)
+	if slices.ContainsFunc(p.idleConnections, func(idle idleConnection) bool { return !idle.isRouter }) {
+		next.source = source.addQuery(swipeQuery)
+	}
+	next.strategy, next.stallCount, next.roundTrip.minimum = previous.strategy, previous.stallCount, previous.roundTrip.minimum
+	if p.route.multivariant != nil {
+		next.ladderExpiryTime = now
+	}
+	p.current, p.nextSource, p.route.isAwaited = next, nil, true
+	if p.route.source == nil {
+		p.startRoute(now, source, !isEdgeFull)
+	}
+	p.current.start(now)
 	return nil
 }
 
 // isRefused reports that the session has had refusals and no playlist.
 func (s *session) isRefused() bool { return s.playlist == nil && s.refusalStatus != 0 }
 
-func (p *prefetch) isFor(source *Source) bool { return p.source != nil && *p.source == *source }
+// knownEdges are the edges of the last channel that had any. Every edge can serve every channel of its service.
+type knownEdges struct {
+	// router is the source of that channel's multivariant playlist.
+	router *Source
+	// sources begins with the edge that was in use.
+	sources []Source
+}
 
-// maintainPrefetch runs the prefetch while the current channel plays with capacity to spare.
-func (p *Player) maintainPrefetch(now time.Duration) {
-	current := &p.current
-	if p.prefetch.source == nil || current.playlist == nil {
-		return
-	}
-	isCongested := current.bitrateCeiling != 0 || current.canPredict && current.measureOldestLag(now) > maxPrefetchLag
-	switch {
-	case p.prefetch.session != nil:
-		if isCongested {
-			p.stopPrefetch(now)
-			p.prefetch.resumeTime = now + prefetchPause
-		}
-	case !isCongested && now >= p.prefetch.resumeTime && current.hasCaughtUp() &&
-		current.strategy.Estimator.Throughput() > minPrefetchThroughput*current.bitrates[0]:
-		p.prefetch.session = new(p.newSession(p.prefetch.source))
-		p.prefetch.session.isPrefetching = true
-		p.prefetch.session.start(now)
+func (p *Player) recordEdges() {
+	if current := &p.current; current.multivariant != nil {
+		sources, first := current.multivariant.Rungs[0].Sources, current.failover.firstEdgeIndex
+		p.edges = knownEdges{router: current.source, sources: slices.Concat(sources[first:], sources[:first])}
 	}
 }
 
-// hasCaughtUp reports whether the session has received the backlog with which it started, and every part since.
-func (s *session) hasCaughtUp() bool {
-	return !s.firstOutstandingPosition().IsBefore(s.playlist.Hint)
+// locate returns the multivariant playlist of the channel at source on each edge, or nil if source is of another service.
+func (e *knownEdges) locate(source *Source) (located []Source) {
+	if e.router == nil || e.router.formatService() != source.formatService() {
+		return nil
+	}
+	_, channelPath := splitDirectory(source.Directory)
+	for _, edge := range e.sources {
+		prefix, _ := splitDirectory(edge.Directory)
+		located = append(located, Source{Server: edge.Server, Directory: prefix + channelPath, Name: source.Name})
+	}
+	return located
 }
 
-func (p *Player) stopPrefetch(now time.Duration) {
-	if next := p.prefetch.session; next != nil {
-		next.stop(now)
-		p.prefetch.session = nil
+// splitDirectory separates a proxy's path prefix from /t/{token}/live/{channel}/, in which the token is optional.
+func splitDirectory(directory string) (prefix, channelPath string) {
+	prefix = strings.TrimSuffix(directory, "/")
+	for _, name := range []string{"live", "t"} {
+		if parent := path.Dir(prefix); strings.HasSuffix(parent, "/"+name) {
+			prefix = strings.TrimSuffix(parent, "/"+name)
+		}
 	}
+	return prefix, strings.TrimPrefix(directory, prefix)
 }
 
-// discardOldSegments removes the prefetched parts before the segment with which playback would begin, except
-// those that it refers to.
-func (s *session) discardOldSegments(now time.Duration) {
-	start := s.findStartSegment(now)
-	if s.firstOutstandingPosition().IsBefore(start) {
-		s.jumpTo(start)
-	}
-	start = s.findFirstReference(start)
-	s.queue = slices.DeleteFunc(s.queue, func(old entry) bool {
-		isOld := old.kind != RequestInit && old.Position.IsBefore(start)
-		if isOld {
-			s.discardEntries([]entry{old})
-		}
-		return isOld
-	})
-	s.receivedCount = 0
+// formatService returns what the sources of all channels in one cluster and location have in common.
+func (s *Source) formatService() string {
+	prefix, _ := splitDirectory(s.Directory)
+	return s.Server + prefix + "?" + strings.TrimSuffix(strings.TrimSuffix(s.Query, swipeQuery), "&")
 }
 
-// findFirstReference returns the position from which the queue must be decoded to display the segment at start.
-func (s *session) findFirstReference(start Position) Position {
-	reference := start
-	for index := range s.queue {
-		next := &s.queue[index]
-		if next.kind == RequestInit {
-			continue
-		}
-		if next.Position.Part == 0 && (next.cursor.rung != int(next.rung) || next.isListed && next.IsIndependent) {
-			reference = next.Position
-		}
-		if !next.Position.IsBefore(start) {
-			return reference
-		}
-	}
-	if s.cursor.rung == noRung {
-		return start
-	}
-	return reference
+func (s *Source) addQuery(query string) *Source {
+	added := *s
+	added.Query = strings.TrimPrefix(s.Query+"&"+query, "&")
+	return &added
 }

@@ -91,11 +91,7 @@ func (s *session) closeOthers(kept ConnectionID) {
 }
 
 func (s *session) closeConnection(slot *connection) {
-	if s.isShared(slot) {
-		s.cancelRequests(slot)
-	} else {
-		s.driver.Close(slot.id)
-	}
+	s.driver.Close(slot.id)
 	s.releaseConnection(slot)
 }
 
@@ -128,7 +124,6 @@ func (s *session) releaseConnection(slot *connection) {
 func (s *session) send(slot *connection, request Request) RequestID {
 	s.lastRequestID++
 	request.ID, request.Connection, request.Source = s.lastRequestID, slot.id, s.activeSource(slot.edgeIndex, request.Rung)
-	request.IsPrefetch = s.isPrefetching
 	if request.Kind == RequestMultivariant && slot.edgeIndex != routerIndex {
 		request.Source = new(*request.Source)
 		request.Source.Name = s.source.Name

@@ -125,7 +125,7 @@ func (s *session) findReportTime(now time.Duration, playheadDate time.Time, even
 // reportRemainingEnds reports the early ends that a stopped session will never reach.
 func (s *session) reportRemainingEnds() {
 	for _, event := range s.pendingCues {
-		if event.EndReason != "" && !s.isPrefetching {
+		if event.EndReason != "" {
 			s.driver.ReportCue(event.Cue)
 		}
 	}

@@ -63,7 +63,7 @@ type Media struct {
 	Rung int
 }
 
-// MaxConnectionCount bounds a player's open and opening connections for one channel.
+// MaxConnectionCount bounds a player's open and opening connections for one channel. Up to three more may be idle.
 const MaxConnectionCount = 4
 
 // MaxRequestCount bounds a player's outstanding requests for one channel.

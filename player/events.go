@@ -100,6 +100,8 @@ func (s *session) handleMultivariant(now time.Duration, request RequestID, multi
 			s.finishLadderRefresh(now, answered.requestTime)
 		}
 		s.adoptMultivariant(now, slot, multivariant)
+	} else if request == s.route.request {
+		s.handleRouteResponse(now, multivariant)
 	}
 	s.finishEvent(now)
 }

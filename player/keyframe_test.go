@@ -11,16 +11,16 @@ import (
 
 // The session's decoder checks that each part has its reference frames.
 
-func TestPrefetchKeepsTheKeyframeOfALongInterval(t *testing.T) {
+func TestSwipeStartsAtTheNextKeyframeOfALongInterval(t *testing.T) {
 	for secondCount := range time.Duration(8) {
 		s := startSteadySession(t)
 		s.channel.keyframeSegmentCount = 8
 		s.prefetch(nextURL)
 		s.runFor((20 + secondCount) * time.Second)
 		s.changeChannel(nextURL)
+		s.runFor(8 * time.Second)
 		assert.Equal(t, player.StatePlaying, s.getStatus().State)
 		assert.Less(t, s.getStatus().Latency, deadline)
-		assert.LessOrEqual(t, len(s.decoded), (8+3)*5, "older keyframe intervals are discarded")
 		s.requireReach(5*time.Second, 0)
 	}
 }

@@ -58,11 +58,13 @@ func (s *session) adoptMultivariant(now time.Duration, slot *connection, multiva
 		s.activate(now, slot)
 		return
 	}
-	s.closeConnection(slot)
-	for edgeIndex := range multivariant.Rungs[0].Sources {
-		if s.reuseConnection(now, edgeIndex) {
-			return
-		}
+	if s.playlist == nil && (s.nextSource != nil || s.needsRouter) {
+		s.keepIdle(slot)
+	} else {
+		s.closeConnection(slot)
+	}
+	if s.reuseConnection(now, 0) {
+		return
 	}
 	if active := s.findActive(); active == nil || active.edgeIndex != 0 || !s.isStale(now) {
 		s.connect(now, 0)
@@ -79,7 +81,7 @@ func (s *session) adoptLadder(rungs []Rung) {
 	if s.multivariant == nil || s.multivariant.isPrefixOf(rungs) {
 		return
 	}
-	if index := slices.IndexFunc(s.queue, func(e entry) bool { return s.isPrefetching || !e.isPlayable() }); index >= 0 {
+	if index := slices.IndexFunc(s.queue, func(e entry) bool { return !e.isPlayable() }); index >= 0 {
 		s.truncateQueue(index)
 	}
 	for _, outstanding := range s.reloads {

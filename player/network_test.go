@@ -164,6 +164,8 @@ func (s *session) serve(request *heldRequest) bool {
 		s.refuse(request, http.StatusGone)
 	case request.Kind == player.RequestMultivariant && fault == faultOverloaded:
 		s.refuse(request, http.StatusServiceUnavailable)
+	case request.Source.Query == "swipe=connect", request.Source.Query == "swipe=if-watched" && !s.isWatchedOnEdges:
+		s.refuse(request, http.StatusNoContent)
 	case request.Kind == player.RequestMultivariant:
 		s.serveMultivariant(request)
 	case request.Kind == player.RequestInit:

@@ -2,6 +2,7 @@ package player
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -15,10 +16,14 @@ type Player struct {
 	lastConnectionID ConnectionID
 	lastRequestID    RequestID
 
-	current  session
-	prefetch prefetch
-	// previous is the previous channel's connection, which stays open until the router has named the new edges.
-	previous openConnection
+	current session
+	// nextSource is the channel of Prefetch, or nil.
+	nextSource      *Source
+	route           route
+	edges           knownEdges
+	idleConnections []idleConnection
+	// needsRouter keeps the router's connection for a viewer whose channels have not all been on its edge.
+	needsRouter bool
 }
 
 // New returns a player that does nothing until Start.
@@ -48,20 +53,15 @@ func (p *Player) Start(now time.Duration) { p.current.start(now) }
 
 // Stop reports the last interval and closes every connection.
 func (p *Player) Stop(now time.Duration) {
-	p.stopPrefetch(now)
-	p.prefetch.source = nil
+	p.clearRoute()
+	p.nextSource = nil
 	p.current.stop(now)
-	p.releasePrevious()
+	p.closeIdleConnections(func(idleConnection) bool { return true })
 }
 
 // NextWakeTime returns the time at which HandleTimer is due, or Never. An early call is harmless. On a healthy link
 // an event always comes first.
-func (p *Player) NextWakeTime() time.Duration {
-	if next := p.prefetch.session; next != nil {
-		return min(p.current.wakeTime, next.wakeTime)
-	}
-	return p.current.wakeTime
-}
+func (p *Player) NextWakeTime() time.Duration { return p.current.wakeTime }
 
 // GetStatus reports the intervals that have ended by now, and returns the state of playback.
 func (p *Player) GetStatus(now time.Duration) Status { return p.current.readStatus(now) }
@@ -73,22 +73,22 @@ func (p *Player) Multivariant() *Multivariant { return p.current.multivariant }
 func (p *Player) SetMaxBitrate(bitrate int) { p.config.MaxBitrate = max(0, bitrate) }
 
 // HandleTimer lets time pass. The driver first reports the progress of responses that are partly received.
-func (p *Player) HandleTimer(now time.Duration) {
-	p.forEachSession(func(s *session) { s.handleTimer(now) })
-}
+func (p *Player) HandleTimer(now time.Duration) { p.current.handleTimer(now) }
 
 // HandleConnected reports that a connection's handshakes have finished.
 func (p *Player) HandleConnected(now time.Duration, connection ConnectionID) {
-	p.forEachSession(func(s *session) { s.handleConnected(now, connection) })
+	for index := range p.idleConnections {
+		if idle := &p.idleConnections[index]; idle.id == connection {
+			idle.isConnected = true
+		}
+	}
+	p.current.handleConnected(now, connection)
 }
 
 // HandleDisconnected reports that a connection failed or was closed by the server, which ends its requests.
 func (p *Player) HandleDisconnected(now time.Duration, connection ConnectionID) {
-	if connection == p.previous.id {
-		p.previous = openConnection{}
-	}
-	// Both sessions forget the connection before either acts, because one may stop the other.
-	p.forEachSession(func(s *session) { s.recordDisconnection(now, connection) })
+	p.idleConnections = slices.DeleteFunc(p.idleConnections, func(idle idleConnection) bool { return idle.id == connection })
+	p.current.recordDisconnection(now, connection)
 	p.HandleTimer(now)
 }
 
@@ -96,7 +96,7 @@ func (p *Player) HandleDisconnected(now time.Duration, connection ConnectionID) 
 // values joined by commas. It stands for HandleHeaders or HandleRefusal, and for the methods that report one field.
 func (p *Player) HandleResponse(now time.Duration, request RequestID, status int, getField func(name string) string) {
 	if status != statusOK {
-		p.findSession(request).handleRefusal(now, request, refusal{status, getField("Vaselka-Reason"), getField("Retry-After")})
+		p.current.handleRefusal(now, request, refusal{status, getField("Vaselka-Reason"), getField("Retry-After")})
 		return
 	}
 	p.HandleHeaders(now, request, status)
@@ -109,7 +109,7 @@ func (p *Player) HandleResponse(now time.Duration, request RequestID, status int
 // HandleRefusal without a reason.
 func (p *Player) HandleHeaders(now time.Duration, request RequestID, status int) {
 	if status == statusOK {
-		p.findSession(request).handleHeaders(now, request)
+		p.current.handleHeaders(now, request)
 	} else {
 		p.HandleRefusal(now, request, status, "")
 	}
@@ -118,7 +118,7 @@ func (p *Player) HandleHeaders(now time.Duration, request RequestID, status int)
 // HandleRefusal ends a request whose status is not 200. reason is the response's Vaselka-Reason field, which tells
 // an edge that is draining or overloaded from one that waits for the source. It assumes a Retry-After of 1 s.
 func (p *Player) HandleRefusal(now time.Duration, request RequestID, status int, reason string) {
-	p.findSession(request).handleRefusal(now, request, refusal{status: status, reason: reason})
+	p.current.handleRefusal(now, request, refusal{status: status, reason: reason})
 }
 
 // HandleFailure reports that a stream was reset, or that its body is invalid.
@@ -129,58 +129,43 @@ func (p *Player) HandleFailure(now time.Duration, request RequestID) {
 // HandleProgress reports the number of body bytes received by now, which may precede the previous event's time. It
 // is cheap and causes no action.
 func (p *Player) HandleProgress(now time.Duration, request RequestID, byteCount int) {
-	p.findSession(request).handleProgress(now, request, byteCount)
+	p.current.handleProgress(now, request, byteCount)
 }
 
 // HandleChunk reports that one more part of a RequestSegment has arrived, after byteCount body bytes in total.
 func (p *Player) HandleChunk(now time.Duration, request RequestID, byteCount int) {
-	p.findSession(request).handleChunk(now, request, byteCount)
+	p.current.handleChunk(now, request, byteCount)
 }
 
 // HandleComplete reports that a media response has ended after byteCount body bytes.
 func (p *Player) HandleComplete(now time.Duration, request RequestID, byteCount int) {
-	p.findSession(request).handleComplete(now, request, byteCount)
+	p.current.handleComplete(now, request, byteCount)
 }
 
 // HandleMultivariant completes a RequestMultivariant.
 func (p *Player) HandleMultivariant(now time.Duration, request RequestID, multivariant *Multivariant) {
-	p.findSession(request).handleMultivariant(now, request, multivariant)
+	p.current.handleMultivariant(now, request, multivariant)
 }
 
 // HandleSendTime reports the result of ParseSendTime for a RequestPlaylist, before HandlePlaylist. Without it, the
 // player takes a late edge for a congested link, and lowers its bitrate. It causes no action.
 func (p *Player) HandleSendTime(request RequestID, sendTime time.Duration) {
-	p.findSession(request).handleSendTime(request, sendTime)
+	p.current.handleSendTime(request, sendTime)
 }
 
 // HandleUpstreamDelay reports the result of ParseUpstreamDelay for a RequestPlaylist, before HandlePlaylist. Without it,
 // the player understates its latency by that delay. It causes no action.
 func (p *Player) HandleUpstreamDelay(request RequestID, delay time.Duration) {
-	p.findSession(request).handleUpstreamDelay(request, delay)
+	p.current.handleUpstreamDelay(request, delay)
 }
 
 // HandleBitrateCeiling reports the result of ParseBitrateCeiling for a RequestPlaylist, before HandlePlaylist. The
 // ceiling applies from the next segment, until a playlist arrives without it. It causes no action.
 func (p *Player) HandleBitrateCeiling(request RequestID, bitrate int) {
-	p.findSession(request).handleBitrateCeiling(request, bitrate)
+	p.current.handleBitrateCeiling(request, bitrate)
 }
 
 // HandlePlaylist completes a RequestPlaylist.
 func (p *Player) HandlePlaylist(now time.Duration, request RequestID, playlist *Playlist) {
-	p.findSession(request).handlePlaylist(now, request, playlist)
-}
-
-// findSession returns the session that awaits request. The current one ignores a request that neither awaits.
-func (p *Player) findSession(request RequestID) *session {
-	if next := p.prefetch.session; next != nil && (next.findReload(request) >= 0 || next.findEntry(request) >= 0) {
-		return next
-	}
-	return &p.current
-}
-
-func (p *Player) forEachSession(handle func(*session)) {
-	handle(&p.current)
-	if next := p.prefetch.session; next != nil {
-		handle(next)
-	}
+	p.current.handlePlaylist(now, request, playlist)
 }

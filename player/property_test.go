@@ -178,6 +178,7 @@ func drawCues(draw indexDrawer, date time.Time) []media.Cue {
 func (s *session) changeViewing(draw indexDrawer) {
 	switch draw("viewing change", 4) {
 	case 0:
+		s.isWatchedOnEdges = !s.isWatchedOnEdges
 		s.prefetch(drawValue(draw, "prefetched URL", nextURL, routerURL, primary+"/live/other/index.m3u8", ""))
 	case 1:
 		s.changeChannel(drawValue(draw, "URL", nextURL, routerURL, primary+"/live/other/index.m3u8?token=1"))

@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	statusOK       = 200
-	statusNotFound = 404
+	statusOK        = 200
+	statusForbidden = 403
+	statusNotFound  = 404
 	// statusGone ends the stream that a playlist's URL names. The router has the next one's URL.
 	statusGone = 410
 	// statusReset stands for a response that ended without a status or with an invalid body.
@@ -49,6 +50,8 @@ func (s *session) handleRefusal(now time.Duration, request RequestID, response r
 		s.handlePlaylistRefusal(now, slot, response)
 	} else if index := s.findEntry(request); index >= 0 {
 		s.handleMediaRefusal(now, index, response)
+	} else if request == s.route.request {
+		s.failStep(now, response.status == statusNotFound || response.status == statusForbidden)
 	}
 	s.finishEvent(now)
 }

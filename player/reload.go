@@ -105,7 +105,7 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 		if s.playlist != nil {
 			s.collectCues(now, playlist.Cues)
 		}
-		s.stop(now) // An ended broadcast stays listed for a while, and must not be replayed as if it were live.
+		s.finishBroadcast(now) // An ended broadcast stays listed for a while, and must not be replayed as if it were live.
 		return
 	}
 	isFirst, order := s.playlist == nil, 1

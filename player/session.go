@@ -8,14 +8,12 @@ import (
 	"vaselka/player/latency"
 )
 
-// session plays or prefetches one channel.
+// session plays one channel.
 type session struct {
 	*Player
 	strategy Strategy
 	// source locates the multivariant playlist.
 	source *Source
-	// isPrefetching keeps the session on the lowest rung, with nothing displayed.
-	isPrefetching bool
 
 	state    State
 	now      time.Duration
@@ -93,7 +91,7 @@ func (s *session) readStatus(now time.Duration) Status {
 	now = s.advance(now)
 	status := Status{
 		State: s.state, Position: s.playhead.part.Position, Offset: s.playheadOffset(now), Rung: s.playhead.rung,
-		Rate: s.playhead.rate, Throughput: s.strategy.Estimator.Throughput(), RefusalStatus: s.refusalStatus,
+		Rate: s.playhead.rate, Throughput: s.strategy.Estimator.Throughput(), RefusalStatus: s.refusalStatus, Server: s.findServer(),
 	}
 	if s.state == StatePlaying || s.state == StateStalled {
 		playback := s.measurePlayback(now)
@@ -108,9 +106,6 @@ func (s *session) readStatus(now time.Duration) Status {
 		if status.IsHostAway = s.playlist.isHostAway; s.isPlaylistCurrent(now) {
 			status.Cues = omitExpiredCues(s.playlist.Cues, status.CaptureDate, status.CueDate)
 		}
-	}
-	if active := s.findActive(); active != nil {
-		status.Server = s.activeSource(active.edgeIndex, 0).Server
 	}
 	return status
 }
@@ -128,9 +123,11 @@ func (s *session) finishEvent(now time.Duration) {
 		return
 	}
 	s.wakeTime = Never
-	if s.playlist != nil && s.isPrefetching {
-		s.discardOldSegments(now)
-	} else if s.playlist != nil {
+	if s.maintainRoute(now); s.route.isAwaited {
+		s.wakeAt(s.getStepDeadline())
+		return
+	}
+	if s.playlist != nil {
 		s.decodePlayable()
 		s.controlPlayback(now)
 		s.reportCues(now)
@@ -145,12 +142,6 @@ func (s *session) finishEvent(now time.Duration) {
 		s.fetchMedia(now)
 	}
 	s.requestPlaylists(now)
-	if !s.isPrefetching {
-		if s.previous.id != 0 && (s.multivariant != nil || s.failover.attemptCount > 1) {
-			s.releasePrevious()
-		}
-		s.maintainPrefetch(now)
-	}
 }
 
 func (s *session) hasFetchedEverything() bool {
@@ -161,10 +152,16 @@ func (s *session) hasFetchedEverything() bool {
 func (s *session) finishPlayback(now time.Duration) {
 	s.closeOthers(0)
 	if s.playhead.rate == 0 {
-		s.stop(now)
+		s.finishBroadcast(now)
 	} else {
 		s.wakeAt(now + s.playlist.partTarget)
 	}
+}
+
+// finishBroadcast leaves connections open only for a channel that is prefetched.
+func (s *session) finishBroadcast(now time.Duration) {
+	s.stop(now)
+	s.closeIdleConnections(func(idleConnection) bool { return s.nextSource == nil })
 }
 
 func (s *session) wakeAt(wakeTime time.Duration) { s.wakeTime = min(s.wakeTime, wakeTime) }

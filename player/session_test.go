@@ -41,17 +41,19 @@ type session struct {
 	upstreamDelay, nextUpstreamDelay, upstreamDelayError time.Duration
 	linkFreeTime                                         time.Duration
 	bitrateCeiling                                       int
-	// channelCount is 2 once the test has prefetched.
+	// channelCount is 2 once the test has prefetched or changed the channel.
 	channelCount      int
 	retryAfter        string
 	hasConnectionPool bool
 	isOffline         bool
 	isSuspended       bool
 	edges             [2]string
-	faults            map[string]serverFault
-	connections       map[player.ConnectionID]*testConnection
-	outstanding       map[player.RequestID]player.Request
-	held              []*heldRequest
+	// isWatchedOnEdges makes every edge have viewers of every channel.
+	isWatchedOnEdges bool
+	faults           map[string]serverFault
+	connections      map[player.ConnectionID]*testConnection
+	outstanding      map[player.RequestID]player.Request
+	held             []*heldRequest
 
 	requests []player.Request
 	received map[receivedPart]bool
@@ -175,7 +177,7 @@ func (s *session) getStatus() player.Status { return s.player.GetStatus(s.now) }
 
 // changeChannel resets the decoder. Every channel of the test has the same records.
 func (s *session) changeChannel(url string) {
-	s.isChangingChannel = true
+	s.isChangingChannel, s.channelCount = true, 2
 	s.decoded, s.initIDs = map[receivedPart]bool{}, map[int]uint64{}
 	require.NoError(s.t, s.player.ChangeChannel(s.now, url))
 	s.recordCall("load", url)

@@ -67,14 +67,14 @@ func (f *pageFixture) sellOutDeal(channel string) {
 	time.Sleep(3 * time.Second)
 }
 
-// openFeed returns the name of the next channel, once the page has prefetched its media.
+// openFeed returns the name of the next channel, once the page has prefetched it.
 func (f *pageFixture) openFeed() string {
 	next := f.channel + "-next"
 	startHostWithoutDeals(f.T, f.cluster, next)
 	harness.WaitUntilPlaying(f.T, f.cluster, next)
 	f.startDeal(next, "$5")
 	f.openChannel("?feed="+next, "LIVE")
-	harness.WaitForScript(f.T, f.page, `requestURLs.some((url) => /-next\/.*m4s/.test(url))`)
+	harness.WaitForScript(f.T, f.page, `requestURLs.some((url) => /-next\/index.*from=/.test(url))`)
 	return next
 }
 

@@ -73,7 +73,7 @@ export class FetchDriver implements Driver {
       return reportHeader();
     }
     if (!isMedia) reportHeader();
-    const body = await (isMedia ? this.#readMedia(id, isPrefetch, response, reportHeader) : response.text());
+    const body = await (isMedia ? this.#readMedia(id, response, reportHeader) : response.text());
     signal.throwIfAborted();
     this.#transfers.delete(id);
     if (typeof body === "string") return this.core.handlePlaylist(id, body, response.url);
@@ -85,7 +85,7 @@ export class FetchDriver implements Driver {
    * The header is reported after the first read. The browser delivers one TLS record as two events, and the core would
    * take the millisecond between them for the record's time on the link.
    */
-  async #readMedia(request: number, isPrefetch: boolean, response: Response, reportHeader: () => void): Promise<Uint8Array<ArrayBuffer>> {
+  async #readMedia(request: number, response: Response, reportHeader: () => void): Promise<Uint8Array<ArrayBuffer>> {
     const [reader, chunks] = [response.body!.getReader(), new Map<number, Uint8Array>()];
     let byteCount = 0;
     for (let result = await reader.read(); !result.done; result = await reader.read()) {
@@ -93,7 +93,7 @@ export class FetchDriver implements Driver {
       byteCount += result.value.length;
       this.core.handleProgress(request, byteCount);
       if (chunks.size === 1) reportHeader();
-      if (!isPrefetch) this.#observer.handleDelivery();
+      this.#observer.handleDelivery();
     }
     const body = new Uint8Array(byteCount);
     chunks.forEach((chunk, offset) => body.set(chunk, offset));

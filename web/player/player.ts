@@ -58,7 +58,7 @@ export class PlayerBase extends EventTarget {
   #hasSessionMedia = false;
   /** The stream that the session's media playlists name, or "". */
   #streamID = "";
-  /** The router has listed a broadcast, so a viewer who has no picture misses it, whatever idleState is. */
+  /** A server has listed a broadcast, so a viewer who has no picture misses it, whatever idleState is. */
   #hasBroadcast = false;
   /** When a playlist last said that the host is away. */
   #absenceTime = -Infinity;
@@ -103,7 +103,7 @@ export class PlayerBase extends EventTarget {
     if (this.#activity.isWatched) this.#startSession();
   }
 
-  /** Keeps the start of another channel ready for load, while the link has spare capacity. The empty URL ends that. */
+  /** Prepares the load of another channel: it finds its edge and connects to it. The empty URL ends that. */
   prefetch(url: string): void {
     this.#nextURL = url && resolveURL(url);
     if (this.#isRunning) this.#playback.prefetch?.(this.#nextURL);
@@ -220,7 +220,7 @@ export class PlayerBase extends EventTarget {
   #fetchPlaylist = async (url: string, signal: AbortSignal, isPrefetch = false): Promise<Response> => {
     const isRouter = url.split("?")[0] === this.#url.split("?")[0];
     const response = await this.#reporter.fetchPlaylist(url, signal, isPrefetch, isRouter);
-    if (isRouter && response.ok && !isPrefetch) this.#hasBroadcast = true;
+    if (response.status === 200 && !isPrefetch) this.#hasBroadcast = true;
     if (!isPrefetch && !signal.aborted) this.#followStream(new URL(url).searchParams.get("stream"));
     if (isPrefetch || !(response.status === 403 || (response.status === 404 && isRouter))) return response;
     const message = (await response.text()).trim();

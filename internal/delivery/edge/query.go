@@ -25,7 +25,8 @@ type query struct {
 	skipVariant playlistVariant
 	target      media.Position
 	// streamID is 0 unless the URL names a stream.
-	streamID media.StreamID
+	streamID   media.StreamID
+	swipeValue string
 	// escapedCMCD is still percent-encoded.
 	escapedCMCD string
 }
@@ -48,7 +49,7 @@ func parseQuery(text string) (query, error) {
 			id, err = parseDirective(name, value, 32, parsed.streamID != 0)
 			parsed.streamID = media.StreamID(id)
 		case frontend.SwipeParameter:
-			parsed.isSwipe = true
+			parsed.isSwipe, parsed.swipeValue = true, value
 		case countedParameter:
 			parsed.isCounted = true
 		case shortIdleParameter:

@@ -108,6 +108,9 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	if err != nil {
 		return frontend.NewError(http.StatusBadRequest, err.Error())
 	}
+	if resource.Kind == hls.ResourceMultivariant && parsedQuery.preparesSwipe() {
+		return s.shard.edge.prepareSwipe(channelName, parsedQuery.swipeValue, shared != nil, request.LatestArrival)
+	}
 	if resource.Kind == hls.ResourcePlaylist && parsedQuery.isBlocking && !target.IsLongHold {
 		stream.MarkBounded()
 	}

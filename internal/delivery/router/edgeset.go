@@ -41,6 +41,8 @@ type edgeSet struct {
 	size            int
 	// sizeNeededAt is the last time at which demand required the current size.
 	sizeNeededAt time.Time
+	// firstEdgeName is the edge on which a viewer has stayed while the channel had no subscriber.
+	firstEdgeName string
 }
 
 // selection is the part of an edgeSet that is computed again from each fleet.
@@ -122,7 +124,10 @@ func (s *edgeSet) drawEdges(random *rand.Rand) []*edgeLoad {
 	if len(s.members) == 0 {
 		return nil
 	}
-	primary := s.drawMember(random)
+	return s.addBackup(s.drawMember(random), random)
+}
+
+func (s *edgeSet) addBackup(primary *edgeLoad, random *rand.Rand) []*edgeLoad {
 	if backup := s.selectBackup(primary, random); backup != nil {
 		return []*edgeLoad{primary, backup}
 	}

@@ -70,9 +70,9 @@ func (f *fleet) measureHeadroom(config *Config) (headroom cdn.Headroom) {
 
 // selectPathways returns a primary and usually a backup for one viewer, or nothing.
 func (r *Router) selectPathways(request *playlistRequest) []topology.Node {
-	location := request.query.Get("location")
+	location, fromURL := request.query.Get("location"), request.query.Get(fromParameter)
 	if len(r.config.CDNs) == 0 {
-		return r.selectEdges(request.Channel, location)
+		return r.selectEdges(request.Channel, location, fromURL)
 	}
 	assigned := r.divider.assign(time.Now(), r.listChoices(request), r.selector.fleet.Load())
 	nodes := make([]topology.Node, 0, pathwayCount)
@@ -80,7 +80,7 @@ func (r *Router) selectPathways(request *playlistRequest) []topology.Node {
 		nodes = append(nodes, describeCDN(pathway))
 	}
 	if len(nodes) == 0 || assigned.HasEdgeBackup {
-		nodes = append(nodes, r.selectEdges(request.Channel, location)...)
+		nodes = append(nodes, r.selectEdges(request.Channel, location, fromURL)...)
 	}
 	return nodes[:min(len(nodes), pathwayCount)]
 }

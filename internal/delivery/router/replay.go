@@ -67,7 +67,7 @@ func (r *Router) routeReplay(request *httpserver.Request, route ReplayRouter) *h
 	}
 	return route(context.Background(), frontend.NewReplayRequest(request, target, channelID), func() (baseURLs []string) {
 		query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
-		for _, edge := range r.selectEdges(target.Channel, query.Get("location")) {
+		for _, edge := range r.selectEdges(target.Channel, query.Get("location"), "") {
 			baseURL := selectEdgeURL(edge, isClientOnTLS(request, r.config.IsBehindTLSProxy))
 			if verifiedToken != "" {
 				baseURL += token.FormatPathPrefix(verifiedToken)

@@ -136,8 +136,8 @@ func (r *Router) FollowEdges(ctx context.Context) {
 }
 
 // selectEdges may be called from any worker.
-func (r *Router) selectEdges(channel, requestedLocation string) []topology.Node {
-	return r.selector.selectEdges(time.Now(), channel, r.resolveLocation(requestedLocation))
+func (r *Router) selectEdges(channel, requestedLocation, fromURL string) []topology.Node {
+	return r.selector.selectEdgesFrom(time.Now(), channel, r.resolveLocation(requestedLocation), fromURL)
 }
 
 // isClientOnTLS reports whether the client has used TLS, to this router or to a proxy before it. The proxy's header field

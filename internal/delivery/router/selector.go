@@ -48,6 +48,11 @@ func newSelector(config *Config, seeds *rand.Rand) *selector {
 // selectEdges returns a primary and usually a backup for one viewer, or nothing if no edge is usable. A location
 // that has no edge is treated as none, which also bounds the number of sets.
 func (s *selector) selectEdges(now time.Time, channel, location string) []topology.Node {
+	return s.selectEdgesFrom(now, channel, location, "")
+}
+
+// selectEdgesFrom is selectEdges for a viewer who has a connection to the edge at fromURL, unless that is empty.
+func (s *selector) selectEdgesFrom(now time.Time, channel, location, fromURL string) []topology.Node {
 	shard := &s.shards[findShardIndex(channel)]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
@@ -65,7 +70,7 @@ func (s *selector) selectEdges(now time.Time, channel, location string) []topolo
 		set.resize(now, edges)
 	}
 	nodes := make([]topology.Node, 0, 2)
-	for _, edge := range set.drawEdges(shard.random) {
+	for _, edge := range set.keepEdge(set.drawEdges(shard.random), fromURL, shard.random) {
 		nodes = append(nodes, *edge.node)
 	}
 	return nodes

@@ -41,7 +41,7 @@ type Options struct {
 	ReadTimeout  time.Duration
 	WriteTimeout time.Duration
 	// ServedIdleTimeout replaces IdleTimeout on the event loop after Connection.ShortenIdleTimeout, except after
-	// a 503. A refused client keeps its connection, so that its retry costs no handshake.
+	// a 503 or a 204. Such a client keeps its connection, so that its next request costs no handshake.
 	ServedIdleTimeout time.Duration
 	// HandshakeWaitLimit replaces the 600 ms for which a TLS handshake may wait for the event loop. Tests raise it, so
 	// that a stall of their process resets no connection.

@@ -116,7 +116,8 @@ func (s *stream) takeResponse() *Response {
 	s.source, s.isHeadSent = nil, true
 	s.connection.worker.answers.addAnswer(s)
 	s.connection.output.ResponseCount++
-	s.connection.isServed = s.connection.hasShortIdleTimeout && response.status != http.StatusServiceUnavailable
+	s.connection.isServed = s.connection.hasShortIdleTimeout && response.status != http.StatusServiceUnavailable &&
+		response.status != http.StatusNoContent
 	if !s.isHead && response.bodySize > 0 {
 		s.chunks, s.buffers, s.unsentSize = response.body, response.buffers, response.bodySize
 	}

@@ -1,7 +1,7 @@
 // Activates and closes connections.
 
 import { findFirstOutstanding, truncateQueue } from "./queue.js";
-import { type Connection, Migration, type PlayerState, type Session } from "./state.js";
+import { type Connection, Migration, type Session } from "./state.js";
 import { type Duration, millisecond, second } from "./time.js";
 
 /** The least time between a request that a server refused and its repetition. */
@@ -11,7 +11,7 @@ export const migrationInterval = 2 * second;
 /** Bounds the extra silence that a connection is allowed after a slow handshake. */
 const maxHandshakeGrace = 500 * millisecond;
 /** For TCP and TLS 1.3. */
-const handshakeRoundTripCount = 2;
+export const handshakeRoundTripCount = 2;
 
 /** Spreads a delay by 25% either way, so that the viewers of a failed server do not retry together. */
 export function addJitter(session: Session, delay: Duration): Duration {
@@ -48,18 +48,16 @@ export function closeOtherConnections(session: Session, kept?: Connection): void
   }
 }
 
-/** If the connection has another user, it only cancels this session's requests. */
 export function closeConnection(session: Session, connection: Connection): void {
-  const { player } = session;
-  if (countUsers(player, connection.id) > 1) {
-    if (connection === session.active) truncateQueue(session, findFirstOutstanding(session));
-    for (const reload of session.reloads) {
-      if (reload.connection === connection) player.driver.cancelRequest(reload.request);
-    }
-  } else {
-    player.driver.closeConnection(connection.id);
-  }
+  session.player.driver.closeConnection(connection.id);
   releaseConnection(session, connection);
+}
+
+export function cancelRequests(session: Session, connection: Connection): void {
+  if (connection === session.active) truncateQueue(session, findFirstOutstanding(session));
+  for (const reload of session.reloads) {
+    if (reload.connection === connection) session.player.driver.cancelRequest(reload.request);
+  }
 }
 
 /** Forgets a connection that has ended, and the requests on it. */
@@ -73,15 +71,4 @@ export function releaseConnection(session: Session, connection: Connection): voi
   }
   session.reloads = session.reloads.filter((reload) => reload.connection !== connection);
   session.connections = session.connections.filter((other) => other !== connection);
-}
-
-/** Closes the previous channel's connection, unless a session has taken it. */
-export function releasePrevious(player: PlayerState): void {
-  if (player.previous && countUsers(player, player.previous.id) === 1) player.driver.closeConnection(player.previous.id);
-  player.previous = undefined;
-}
-
-function countUsers(player: PlayerState, id: number): number {
-  const users = [player.previous, ...Array.from(player.listSessions(), (session) => findConnection(session, id))];
-  return users.filter((user) => user?.id === id).length;
 }

@@ -1,24 +1,23 @@
-import { findConnection, releasePrevious } from "./connection.js";
+import { addQuery, isSameSource, recordEdges, swipeQuery } from "./channel.js";
+import { findConnection } from "./connection.js";
 import type { Driver, Environment, Settings } from "./driver.js";
 import { handleMediaRefusal, handlePlaylistRefusal, recordDisconnection, recordReceipt, type Refusal } from "./events.js";
-import { describeActive, recordConnected } from "./failover.js";
+import { getSilenceDeadline, recordConnected } from "./failover.js";
 import { parseBitrateCeiling, parseSendTime, parseUpstreamDelay } from "./fields.js";
 import { adoptMultivariant } from "./ladder.js";
 import { completeEntry, recordProgress } from "./measurement.js";
-import { parseMultivariant, parseSource, type Source } from "./multivariant.js";
+import { parseMultivariant, parseSource } from "./multivariant.js";
 import { advancePlayback } from "./playback.js";
 import { parseMediaPlaylist } from "./playlist-parser.js";
 import { buildPlaylist } from "./playlist.js";
 import { findEntry } from "./queue.js";
 import { adoptPlaylist, findReload, removeReload } from "./reload.js";
-import { joinQueries } from "./request.js";
-import { finishEvent, maintainPrefetch, stopPrefetch, stopSession } from "./session.js";
+import { closeIdleConnections, keepIdle } from "./reuse.js";
+import { clearRoute, failStep, handleRouteResponse, startRoute } from "./route.js";
+import { finishBroadcast, finishEvent, stopSession } from "./session.js";
 import { PlayerState, routerIndex, Session } from "./state.js";
 import { type CoreStatus, readStatus } from "./status.js";
 import { type Duration, fromMilliseconds, millisecond } from "./time.js";
-
-/** Gives a viewer who was already watching precedence over new ones at a full edge. */
-const swipeQuery = "swipe=1";
 
 /**
  * Decides what to request and what to display. It plays one channel at a time, and may prefetch another. After each
@@ -44,48 +43,46 @@ export class Core {
 
   /**
    * Plays the multivariant playlist at url in place of the current channel. It keeps the estimates of the link, and the
-   * connection if that edge serves the new channel. Prefetched media is decoded during the call.
+   * connection if that edge serves the new channel. It needs no router while the current edge works.
    */
   load(url: string): void {
     const [player, now, source] = [this.#player, this.#getTime(), parseSource(url)];
-    const { current, prefetch } = player;
-    const kept = current && !current.isRefused && describeActive(current, now);
-    if (kept) {
-      releasePrevious(player);
-      player.previous = kept;
-    }
-    if (current) stopSession(current, now);
-    let next = isSameSource(source, prefetch?.source) ? prefetch?.session : undefined;
-    if (!next || next.isRefused || next.state === "ended") {
-      stopPrefetch(player, now);
-      next = new Session(player, { ...source, query: joinQueries(source.query, player.previous ? swipeQuery : "") }, false);
-    }
-    next.isPrefetching = false;
-    if (current) next.strategy = current.strategy;
-    player.current = next;
-    player.prefetch = undefined;
+    const previous = player.current;
+    if (!previous) return finishEvent((player.current = new Session(player, source)), now);
+    recordEdges(player);
+    // A bitrate ceiling marks a full edge, and the router may know a better one.
+    const [isEdgeFull, { route }] = [previous.bitrateCeiling < Infinity, player];
+    if (!isSameSource(route?.source, source) || isEdgeFull || (route?.step === "finished" && !route.multivariant)) clearRoute(player);
+    if (previous.active && now < getSilenceDeadline(previous) && !previous.isRefused) keepIdle(previous, previous.active);
+    stopSession(previous, now);
+    const next = new Session(player, addQuery(source, player.idleConnections.some((idle) => !idle.isRouter) ? swipeQuery : ""));
+    [next.strategy, next.roundTrip.minimum] = [previous.strategy, previous.roundTrip.minimum];
+    if (player.route?.multivariant) next.ladderExpiryTime = now;
+    [player.current, player.nextSource] = [next, undefined];
+    if (player.route) player.route.isAwaited = true;
+    else startRoute(next, now, source, true, !isEdgeFull);
     finishEvent(next, now);
   }
 
-  /** Keeps the newest media of another channel on its lowest rung, so that load displays it at once. The empty URL ends that. */
+  /** Prepares a load of url: it finds that channel's edges, and connects to the first. The empty URL ends that. */
   prefetch(url: string): void {
-    const [player, now, source] = [this.#player, this.#getTime(), url ? parseSource(url) : undefined];
-    if (source && isSameSource(source, player.prefetch?.source)) return;
-    stopPrefetch(player, now);
-    player.prefetch = source && { source, resumeTime: 0 };
-    maintainPrefetch(player, now);
+    const player = this.#player;
+    player.nextSource = url ? parseSource(url) : undefined;
+    if (!player.route?.isAwaited && !isSameSource(player.route?.source, player.nextSource)) clearRoute(player);
   }
 
   /** Closes every connection. */
   stop(): void {
-    this.prefetch("");
-    if (this.#player.current) stopSession(this.#player.current, this.#getTime());
-    releasePrevious(this.#player);
+    const player = this.#player;
+    clearRoute(player);
+    player.nextSource = undefined;
+    if (player.current) stopSession(player.current, this.#getTime());
+    closeIdleConnections(player, () => true);
   }
 
   /** Returns the milliseconds until handleTimer is due, or Infinity. An early call is harmless. */
   getWakeDelay(): number {
-    return (Math.min(...Array.from(this.#player.listSessions(), (session) => session.wakeTime)) - this.#getTime()) / millisecond;
+    return ((this.#player.current?.wakeTime ?? Infinity) - this.#getTime()) / millisecond;
   }
 
   getStatus(): CoreStatus {
@@ -93,30 +90,27 @@ export class Core {
   }
 
   handleTimer(): void {
-    for (const session of this.#player.listSessions()) this.#runEvent(session, () => {});
+    if (this.#player.current) this.#runEvent(this.#player.current, () => {});
   }
 
   handleConnected(id: number): void {
-    for (const session of this.#player.listSessions()) {
-      const connection = findConnection(session, id);
-      this.#runEvent(session, (now) => connection && recordConnected(session, now, connection));
-    }
+    const { current, idleConnections } = this.#player;
+    for (const idle of idleConnections) idle.isConnected ||= idle.id === id;
+    const connection = current && findConnection(current, id);
+    if (current) this.#runEvent(current, (now) => connection && recordConnected(current, now, connection));
   }
 
   /** Reports that a connection failed or was closed by the server, which ends its requests. */
   handleDisconnected(id: number): void {
-    if (id === this.#player.previous?.id) this.#player.previous = undefined;
-    // Both sessions forget the connection before either acts, because one may stop the other.
-    for (const session of this.#player.listSessions()) {
-      const connection = findConnection(session, id);
-      if (connection) recordDisconnection(session, this.#getTime(), connection);
-    }
-    this.handleTimer();
+    const { current, idleConnections } = this.#player;
+    this.#player.idleConnections = idleConnections.filter((idle) => idle.id !== id);
+    const connection = current && findConnection(current, id);
+    if (current) this.#runEvent(current, (now) => connection && recordDisconnection(current, now, connection));
   }
 
   /** Reports a response's header. A status other than 200 ends the request. */
   handleResponse(request: number, status: number, headers: { get(name: string): string | null | undefined }): void {
-    const [session, now] = [this.#findSession(request), this.#getTime()];
+    const [session, now] = [this.#player.current, this.#getTime()];
     if (!session) return;
     const getField = (name: string) => headers.get(name) ?? "";
     if (status !== 200) {
@@ -136,7 +130,7 @@ export class Core {
 
   /** Reports the number of body bytes of an init section or a part so far. It causes no action. */
   handleProgress(request: number, byteCount: number): void {
-    const [session, now] = [this.#findSession(request), this.#getTime()];
+    const [session, now] = [this.#player.current, this.#getTime()];
     if (!session || findReload(session, request)) return;
     const entry = findEntry(session, request);
     if (entry) recordProgress(session, now, entry, byteCount);
@@ -146,7 +140,7 @@ export class Core {
 
   /** Reports that an init section or a part has ended after byteCount body bytes. */
   handleComplete(request: number, byteCount: number): void {
-    const session = this.#findSession(request);
+    const session = this.#player.current;
     if (!session) return;
     const entry = findEntry(session, request);
     this.#runEvent(session, (now) => entry && completeEntry(session, now, entry, byteCount));
@@ -154,31 +148,33 @@ export class Core {
 
   /** Completes a request for a playlist of either kind. url is the response's, after any redirect. */
   handlePlaylist(request: number, text: string, url: string): void {
-    const session = this.#findSession(request);
+    const { current: session, route } = this.#player;
     const reload = session && findReload(session, request);
-    if (!reload) return;
+    if (!session || (!reload && route?.request !== request)) return;
     let parsed;
     try {
-      parsed = reload.isMultivariant ? parseMultivariant(text, url) : buildPlaylist(parseMediaPlaylist(text), session.dateOrigin);
+      parsed = !reload || reload.isMultivariant ? parseMultivariant(text, url) : buildPlaylist(parseMediaPlaylist(text), session.dateOrigin);
     } catch {
       return this.#handleRefusal(session, request, { status: 0, reason: "", retryAfter: "" });
     }
     this.#runEvent(session, (now) => {
+      if (!reload) return "rungs" in parsed && handleRouteResponse(session, now, route!, parsed);
       removeReload(session, reload);
       if ("rungs" in parsed) return adoptMultivariant(session, now, reload, parsed);
       recordReceipt(session, now, reload.connection);
       // An ended broadcast stays listed for a while, and must not be replayed as if it were live.
-      if (parsed.hasEnded && !(parsed.parts.length && session.playlist)) stopSession(session, now);
+      if (parsed.hasEnded && !(parsed.parts.length && session.playlist)) finishBroadcast(session, now);
       else adoptPlaylist(session, now, reload, parsed);
     });
   }
 
   #handleRefusal(session: Session, request: number, refusal: Refusal): void {
-    const [reload, entry] = [findReload(session, request), findEntry(session, request)];
+    const [reload, entry, { route }] = [findReload(session, request), findEntry(session, request), this.#player];
     this.#runEvent(session, (now) => {
       removeReload(session, reload);
       if (reload) handlePlaylistRefusal(session, now, reload, refusal);
       else if (entry && session.hasPlaylist()) handleMediaRefusal(session, now, entry, refusal);
+      else if (route?.request === request) failStep(session, now, route, refusal.status === 403 || refusal.status === 404);
     });
   }
 
@@ -189,17 +185,7 @@ export class Core {
     finishEvent(session, now);
   }
 
-  /** Returns the session that awaits request. The current one ignores a request that neither awaits. */
-  #findSession(request: number): Session | undefined {
-    const next = this.#player.prefetch?.session;
-    return next && (findReload(next, request) ?? findEntry(next, request)) ? next : this.#player.current;
-  }
-
   #getTime(): Duration {
     return fromMilliseconds(this.#environment.getTime());
   }
-}
-
-function isSameSource(a: Source, b?: Source): boolean {
-  return a.server === b?.server && a.directory === b.directory && a.query === b.query;
 }

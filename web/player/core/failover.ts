@@ -1,8 +1,8 @@
 // Searches for a working connection while the active one is failing.
 
-import { activateConnection, addJitter, closeConnection, findConnection, refusalDelay } from "./connection.js";
+import { activateConnection, addJitter, closeConnection, refusalDelay } from "./connection.js";
 import { getSource } from "./request.js";
-import { type Connection, Failover, type OpenConnection, routerIndex, type Session } from "./state.js";
+import { type Connection, Failover, routerIndex, type Session } from "./state.js";
 import { divideDuration, type Duration, millisecond, second } from "./time.js";
 
 const maxConnectionCount = 4;
@@ -11,14 +11,14 @@ export const routerAttemptPeriod = 4;
 /** The index in a rotation of the attempt on the current edge. */
 const primaryRotation = 2;
 /** Other connections are attempted every attemptInterval after one round trip plus silenceTimeout without a byte. */
-const silenceTimeout = 650 * millisecond;
+export const silenceTimeout = 650 * millisecond;
 const attemptInterval = second;
 /** The time without a new part after which an edge that still answers is raced against another. */
 export const staleTimeout = 900 * millisecond;
 /** It applies while the channel has no media, because gap segments arrive once a second. */
 const gapStaleTimeout = 2500 * millisecond;
 /** Lets the oldest attempt survive a long round trip while newer ones replace each other. */
-const handshakeTimeout = 4 * second;
+export const handshakeTimeout = 4 * second;
 /** How long, besides its handshake, a connection to the backup stays unused. One request subscribes the backup to the channel. */
 const backupDelay = 250 * millisecond;
 /** Attempts of a player that is offline cost the servers nothing. The first ones are offlineSpeedUp times as frequent as usual. */
@@ -175,28 +175,15 @@ export function scheduleRetry(session: Session, now: Duration): void {
   scheduleAttempt(session, now, session.multivariant.edges.length ? 0 : 2 * refusalDelay);
 }
 
-/** Returns the active connection, if it works. */
-export function describeActive(session: Session, now: Duration): OpenConnection | undefined {
-  const { active, roundTrip } = session;
-  if (!active || now >= getSilenceDeadline(session)) return;
-  return { id: active.id, server: getSource(session, active.edgeIndex).server, minRoundTrip: roundTrip.minimum };
-}
-
-/**
- * Gives a session that has no playlist yet the connection of the previous or the current channel, if that leads to the
- * server with edgeIndex, and reports whether it did. That saves the handshakes, and keeps the viewer's admission.
- */
+/** Gives a session that has no playlist yet the idle connection to the server with edgeIndex, and reports whether there was one. */
 export function reuseConnection(session: Session, now: Duration, edgeIndex: number): boolean {
-  const { current, previous } = session.player;
-  const open = session.isPrefetching ? current && describeActive(current, now) : previous;
-  if (session.playlist || open?.server !== getSource(session, edgeIndex).server || findConnection(session, open.id)) return false;
-  const connection = { id: open.id, edgeIndex, isConnected: true, isReached: true, openTime: now, retryTime: 0 };
+  const { idleConnections } = session.player;
+  const index = idleConnections.findIndex((idle) => idle.server === getSource(session, edgeIndex).server);
+  if (session.playlist || index < 0) return false;
+  const [{ id, isConnected }] = idleConnections.splice(index, 1);
+  const connection = { id, edgeIndex, isConnected, isReached: isConnected, openTime: now, retryTime: 0 };
   session.connections.push(connection);
-  session.roundTrip.addResponseTime(open.minRoundTrip, false);
-  scheduleAttempt(session, now, silenceTimeout + open.minRoundTrip);
-  if (edgeIndex !== routerIndex) {
-    session.failover.firstEdgeIndex = edgeIndex;
-    activateConnection(session, now, connection);
-  }
+  scheduleAttempt(session, now, silenceTimeout + session.roundTrip.minimum);
+  if (edgeIndex !== routerIndex && isConnected) activateConnection(session, now, connection);
   return true;
 }

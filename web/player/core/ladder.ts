@@ -8,6 +8,7 @@ import type { Playlist } from "./playlist.js";
 import { getSequence } from "./position.js";
 import { isPlayable, truncateQueue } from "./queue.js";
 import { getSource, requestMultivariant } from "./request.js";
+import { keepIdle } from "./reuse.js";
 import { Absence, type Connection, type JoinedSession, Migration, noRung, type Reload, routerIndex, type Session } from "./state.js";
 import type { Duration } from "./time.js";
 
@@ -47,18 +48,19 @@ export function adoptMultivariant(session: Session, now: Duration, { connection,
     connection.edgeIndex = 0;
     return activateConnection(session, now, connection);
   }
-  closeConnection(session, connection);
-  if (multivariant.edges.some((_, edgeIndex) => reuseConnection(session, now, edgeIndex))) return;
+  if (!session.playlist && (session.player.nextSource || session.player.needsRouter)) keepIdle(session, connection);
+  else closeConnection(session, connection);
+  if (reuseConnection(session, now, 0)) return;
   if (session.active?.edgeIndex !== 0 || !isStale(session, now)) openConnection(session, now, 0);
 }
 
 /** Unless every rung keeps its index, it withdraws the media that has not been decoded, and continues on the nearest lower bitrate. */
-function adoptLadder(session: Session, { rungs }: Multivariant): void {
+export function adoptLadder(session: Session, { rungs }: Multivariant): void {
   const previous = session.multivariant;
   session.multivariant = { ...previous, rungs };
   session.bitrates = rungs.map((rung) => rung.bitrate);
   if (previous.rungs.every((rung, index) => rung.name === rungs[index]?.name)) return;
-  truncateQueue(session, session.queue.find((entry) => session.isPrefetching || !isPlayable(entry)));
+  truncateQueue(session, session.queue.find((entry) => !isPlayable(entry)));
   for (const reload of session.reloads.splice(0)) session.player.driver.cancelRequest(reload.request);
   session.rung = findHighestRung(session.bitrates, previous.rungs[session.rung].bitrate);
   session.nextRung = session.playlistRung = noRung;

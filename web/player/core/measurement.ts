@@ -77,8 +77,8 @@ export function measureOldestLag(session: Session, now: Duration): Duration {
 }
 
 /** Returns the highest rung within the application's and the edge's limits, or else the lowest rung. */
-export function findMaxRung({ isPrefetching, bitrates, bitrateCeiling, player }: Session): number {
-  return isPrefetching ? 0 : findHighestRung(bitrates, Math.min(player.settings.maxBitrate || Infinity, bitrateCeiling));
+export function findMaxRung({ bitrates, bitrateCeiling, player }: Session): number {
+  return findHighestRung(bitrates, Math.min(player.settings.maxBitrate || Infinity, bitrateCeiling));
 }
 
 /** Returns the selector's view of the decision about part. */

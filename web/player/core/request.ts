@@ -14,13 +14,16 @@ export function joinQueries(...queries: string[]): string {
   return queries.filter(Boolean).join("&");
 }
 
+export function formatURL(source: Source, name: string, directives = ""): string {
+  const query = joinQueries(source.query, directives);
+  return source.server + source.directory + name + (query && `?${query}`);
+}
+
 /** Requests a resource by its name below the channel's directory, and returns the request's ID. */
 export function sendRequest(session: Session, connection: Connection, kind: CoreRequest["kind"], name: string, directives = ""): number {
-  const { player, isPrefetching } = session;
-  const source = getSource(session, connection.edgeIndex);
-  const query = joinQueries(source.query, directives);
-  const url = source.server + source.directory + name + (query && `?${query}`);
-  player.driver.sendRequest({ id: ++player.lastRequestID, connection: connection.id, kind, url, isPrefetch: isPrefetching });
+  const { player } = session;
+  const url = formatURL(getSource(session, connection.edgeIndex), name, directives);
+  player.driver.sendRequest({ id: ++player.lastRequestID, connection: connection.id, kind, url, isPrefetch: false });
   return player.lastRequestID;
 }
 

@@ -1,36 +1,28 @@
-// Begins and ends every event of a session, and runs the prefetch.
+// Begins and ends every event of a session.
 
-import { activateConnection, closeOtherConnections, releasePrevious } from "./connection.js";
+import { activateConnection, closeOtherConnections } from "./connection.js";
 import { getFailureDeadline, getSilenceDeadline, startAttempt } from "./failover.js";
 import { fetchMedia } from "./fetch.js";
-import { measureOldestLag } from "./measurement.js";
 import { maintainMigration } from "./migration.js";
-import { advancePlayback, controlPlayback, findStartSegment, updatePlayhead } from "./playback.js";
+import { advancePlayback, controlPlayback, updatePlayhead } from "./playback.js";
 import { isListed } from "./playlist.js";
-import { getPartIndex, type Position } from "./position.js";
-import { decodePlayable, discardEntries, findFirstOutstandingPosition, jumpTo } from "./queue.js";
+import { decodePlayable, discardEntries, findFirstOutstandingPosition } from "./queue.js";
 import { requestPlaylists } from "./reload.js";
+import { closeIdleConnections } from "./reuse.js";
 import { reviseFetch } from "./revise.js";
-import { type Entry, type JoinedSession, noRung, type PlayerState, routerIndex, Session } from "./state.js";
-import { type Duration, millisecond, second } from "./time.js";
-
-/** A prefetch ends when the part that playback awaits is maxPrefetchLag late, and starts again after prefetchPause. */
-const maxPrefetchLag = 700 * millisecond;
-const prefetchPause = 10 * second;
-/** A multiple of the lowest rung that suffices for both channels and their keyframes. */
-const minPrefetchThroughput = 3;
+import { getStepDeadline, maintainRoute } from "./route.js";
+import { type JoinedSession, routerIndex, type Session } from "./state.js";
+import type { Duration } from "./time.js";
 
 /** Takes the actions that the new state calls for, and computes the wake time. */
 export function finishEvent(session: Session, now: Duration): void {
   if (session.state === "ended") return;
   session.wakeTime = Infinity;
+  maintainRoute(session, now);
+  if (session.player.route?.isAwaited) return session.wakeAt(getStepDeadline(session, session.player.route));
   if (session.hasPlaylist()) {
-    if (session.isPrefetching) {
-      discardOldSegments(session, now);
-    } else {
-      decodePlayable(session);
-      controlPlayback(session, now);
-    }
+    decodePlayable(session);
+    controlPlayback(session, now);
     if (session.playlist.hasEnded && !isListed(session.playlist, findFirstOutstandingPosition(session))) return finishPlayback(session, now);
   }
   maintainConnections(session, now);
@@ -39,9 +31,6 @@ export function finishEvent(session: Session, now: Duration): void {
     fetchMedia(session, now, session.active);
   }
   requestPlaylists(session, now);
-  if (session.isPrefetching) return;
-  if (session.multivariant.edges.length || session.failover.attemptCount > 1) releasePrevious(session.player);
-  maintainPrefetch(session.player, now);
 }
 
 export function stopSession(session: Session, now: Duration): void {
@@ -57,7 +46,13 @@ export function stopSession(session: Session, now: Duration): void {
 function finishPlayback(session: JoinedSession, now: Duration): void {
   closeOtherConnections(session);
   if (session.playhead.rate) session.wakeAt(now + session.playlist.partTarget);
-  else stopSession(session, now);
+  else finishBroadcast(session, now);
+}
+
+/** Leaves connections open only for a channel that is prefetched. */
+export function finishBroadcast(session: Session, now: Duration): void {
+  stopSession(session, now);
+  closeIdleConnections(session.player, () => !session.player.nextSource);
 }
 
 /** Starts attempts while the active connection is failing. That one stays open, because it is often the first to recover. */
@@ -75,46 +70,4 @@ function maintainConnections(session: Session, now: Duration): void {
   }
   if (now >= failover.nextAttemptTime) startAttempt(session, now);
   session.wakeAt(failover.nextAttemptTime);
-}
-
-/** Runs the prefetch while the current channel plays with capacity to spare. */
-export function maintainPrefetch(player: PlayerState, now: Duration): void {
-  const { current, prefetch } = player;
-  if (!prefetch || !current?.playlist) return;
-  if (current.bitrateCeiling < Infinity || (current.canPredict && measureOldestLag(current, now) > maxPrefetchLag)) {
-    if (prefetch.session) prefetch.resumeTime = now + prefetchPause;
-    return stopPrefetch(player, now);
-  }
-  const hasCaughtUp = findFirstOutstandingPosition(current) >= current.playlist.hint;
-  const hasSpareCapacity = current.strategy.estimator.throughput > minPrefetchThroughput * current.bitrates[0];
-  if (!prefetch.session && now >= prefetch.resumeTime && hasCaughtUp && hasSpareCapacity) {
-    prefetch.session = new Session(player, prefetch.source, true);
-    finishEvent(prefetch.session, now);
-  }
-}
-
-export function stopPrefetch({ prefetch }: PlayerState, now: Duration): void {
-  if (!prefetch?.session) return;
-  stopSession(prefetch.session, now);
-  prefetch.session = undefined;
-}
-
-/** Removes the prefetched parts before the segment with which playback would begin, except those that it refers to. */
-function discardOldSegments(session: JoinedSession, now: Duration): void {
-  const start = findStartSegment(session, now);
-  if (findFirstOutstandingPosition(session) < start) jumpTo(session, start);
-  const reference = findFirstReference(session, start);
-  const isOld = (entry: Entry) => !entry.isInit && entry.part.position < reference;
-  discardEntries(session, session.queue.filter(isOld));
-  session.queue = session.queue.filter((entry) => !isOld(entry));
-}
-
-/** Returns the position from which the queue must be decoded to display the segment at start. */
-function findFirstReference(session: Session, start: Position): Position {
-  let reference = start;
-  for (const { part, cursor, rung, isListed } of session.queue.filter((entry) => !entry.isInit)) {
-    if (getPartIndex(part.position) === 0 && (cursor.rung !== rung || (isListed && part.isIndependent))) reference = part.position;
-    if (part.position >= start) return reference;
-  }
-  return session.cursor.rung === noRung ? start : reference;
 }

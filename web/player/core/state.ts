@@ -29,11 +29,38 @@ export interface Connection {
   retryTime: Duration;
 }
 
-/** An established connection that the session of another channel may use too. */
-export interface OpenConnection {
+/** A connection that belongs to no session. */
+export interface IdleConnection {
   id: number;
   server: string;
-  minRoundTrip: Duration;
+  isRouter: boolean;
+  isConnected: boolean;
+}
+
+/**
+ * - `watched` asks the current edge, and `router` follows unless that has the channel.
+ * - `fallback` asks each known edge in turn, for a viewer who waits while no router answers.
+ * - `connect` opens the connection to the edge that the router has named.
+ */
+export type RouteStep = "watched" | "router" | "fallback" | "connect" | "finished";
+
+/** The search for the edges of a channel. */
+export interface Route {
+  source: Source;
+  /** source is the current channel, whose session starts once the search is over. */
+  isAwaited: boolean;
+  step: RouteStep;
+  stepTime: Duration;
+  /** What the step requests. request is 0 until connection is established. */
+  target: Source;
+  connection: number;
+  request: number;
+  /** The number of edges that the step `fallback` has asked. */
+  fallbackCount: number;
+  /** The result. If isFromEdge, it applies to whichever edges are known at the change. */
+  multivariant?: Multivariant;
+  isFromEdge: boolean;
+  expiryTime: Duration;
 }
 
 /** An outstanding request for a playlist of either kind. */
@@ -157,23 +184,21 @@ export class PlayerState {
   lastConnectionID = 0;
   lastRequestID = 0;
   current?: Session;
-  /** The channel that the viewer will probably watch next. It has no session while the link lacks the capacity. */
-  prefetch?: { source: Source; session?: Session; resumeTime: Duration };
-  /** The previous channel's connection, which stays open until the router has named the new edges. */
-  previous?: OpenConnection;
+  /** The channel that the viewer will probably watch next. */
+  nextSource?: Source;
+  route?: Route;
+  /** Those of the last channel that had any, from the one that was in use, and that channel's source. */
+  edges?: { router: Source; sources: Source[] };
+  idleConnections: IdleConnection[] = [];
+  /** Keeps the router's connection for a viewer whose channels have not all been on its edge. */
+  needsRouter = false;
 
   constructor(readonly driver: Driver, readonly getRandom: () => number) {}
-
-  /** Yields the current session, and then the prefetching one unless the caller has stopped it meanwhile. */
-  *listSessions(): Generator<Session> {
-    if (this.current) yield this.current;
-    if (this.prefetch?.session) yield this.prefetch.session;
-  }
 }
 
 export type SessionState = "starting" | "playing" | "stalled" | "ended";
 
-/** Plays or prefetches one channel. */
+/** Plays one channel. */
 export class Session {
   strategy: Strategy;
   state: SessionState = "starting";
@@ -235,8 +260,6 @@ export class Session {
     readonly player: PlayerState,
     /** Locates the multivariant playlist. */
     readonly source: Source,
-    /** Keeps the session on the lowest rung, with nothing displayed. */
-    public isPrefetching: boolean,
   ) {
     this.strategy = { estimator: new ThroughputEstimator(), selector: new RungSelector(player.getRandom), controller: new LatencyController() };
   }

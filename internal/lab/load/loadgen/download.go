@@ -136,7 +136,9 @@ func (d *download) HandleEnd(err error) {
 		d.abandon()
 		t.sink.HandleFailure(id)
 	case header.Status != http.StatusOK:
-		t.network.traffic.addStatus(header.Status, header.Reason)
+		if header.Status != http.StatusNoContent { // That answers a player that prepares a swipe.
+			t.network.traffic.addStatus(header.Status, header.Reason)
+		}
 		d.record.setText(string(d.text))
 		d.finish()
 		t.sink.HandleRefusal(id, header.Status, header.Reason)

@@ -102,15 +102,14 @@ func (s *session) selectChannel(planned scenario.Session, config *viewer.Config)
 func (s *session) swipe(planned scenario.Session, config viewer.Config) error {
 	s.selectChannel(planned, &config)
 	previous, err := s.Swipe(config)
-	s.recordStartup(previous)
+	s.recordSwipe(previous)
 	s.isSwipe = true
-	s.worker.network.traffic.Swipes.Count++
 	return err
 }
 
-func (s *session) recordStartup(ended report.ViewerResult) {
+func (s *session) recordSwipe(ended report.ViewerResult) {
 	if s.isSwipe {
-		s.worker.network.traffic.Swipes.addStartup(ended)
+		s.worker.network.traffic.Swipes.AddSession(ended)
 	}
 }
 

@@ -30,8 +30,9 @@ func (s *Swipes) addRequest(d *download) {
 	}
 }
 
-func (s *Swipes) addStartup(session report.ViewerResult) {
-	if session.NeverStartedCount == 0 {
+// AddSession counts a session that began with a swipe.
+func (s *Swipes) AddSession(session report.ViewerResult) {
+	if s.Count++; session.NeverStartedCount == 0 {
 		s.getStartupTimes().Add(session.StartupTime)
 	}
 }
@@ -55,10 +56,13 @@ func (s *Swipes) getStartupTimes() report.Histogram {
 	return s.StartupTimes
 }
 
-// String requires a Count above 0.
+// String requires a Count above 0. It omits the traffic of browsers, which is unknown.
 func (s Swipes) String() string {
 	count, startupTimes := float64(s.Count), s.StartupTimes.Quantiles(0.5, 0.95)
-	return fmt.Sprintf("%d, with %d prefetches; per swipe %.2f handshakes, %.1f requests and %.1f kB of prefetch; picture after p50 %.2f s, p95 %.2f s",
-		s.Count, s.PrefetchCount, float64(s.HandshakeCount)/count, float64(s.RequestCount)/count, float64(s.PrefetchBytes)/1000/count,
-		startupTimes[0], startupTimes[1])
+	text := fmt.Sprintf("%d; picture after p50 %.2f s, p95 %.2f s", s.Count, startupTimes[0], startupTimes[1])
+	if s.RequestCount > 0 {
+		text += fmt.Sprintf("; %d prefetches; per swipe %.2f handshakes, %.1f requests and %.1f kB of prefetch",
+			s.PrefetchCount, float64(s.HandshakeCount)/count, float64(s.RequestCount)/count, float64(s.PrefetchBytes)/1000/count)
+	}
+	return text
 }

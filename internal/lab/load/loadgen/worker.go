@@ -183,7 +183,7 @@ func (s *slot) startSession(config viewer.Config) error {
 func (s *slot) leave() {
 	if s.running != nil {
 		s.running.catchUp()
-		s.running.recordStartup(s.running.Stop())
+		s.running.recordSwipe(s.running.Stop())
 		if attachment := s.running.transport.attachment; attachment != nil {
 			attachment.Detach()
 		}

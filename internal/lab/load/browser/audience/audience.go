@@ -159,6 +159,9 @@ func (a *audience) runViewer(ctx context.Context, sessions []scenario.Session) e
 			return frame.channel != channel && a.Scenario.Channels.Camera == nil
 		})
 		result := viewer.Measure(config, convertFrames(ownFrames), a.result.Viewers)
+		if session.IsSwipe {
+			a.result.Traffic.Swipes.AddSession(result)
+		}
 		fmt.Fprintf(a.Progress, "viewer %3d %-14.14s %-28.28s reach %6.2f%% of %6.2f%%, %4.0f kbit/s, stalls %5.2f%%, startup %.2f s\n",
 			session.Slot, result.Set, result.Trace, 100*result.DealReach(), 100*result.Ceiling(), result.MeanBitrate(),
 			100*result.StallRatioSum, result.StartupTime)
