@@ -139,6 +139,67 @@ paths:
       responses:
         "201": { description: The token, content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}/broadcasts:
+    parameters: [{ $ref: "#/components/parameters/Name" }]
+    get:
+      operationId: listBroadcasts
+      summary: List a channel's history, newest first
+      description: This and the following operations on the archive get a 409 from a control node without --archive-url.
+      parameters:
+        - { name: limit, in: query, description: The number of broadcasts, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+        - { name: after, in: query, description: The previous page's next_after, schema: { type: string } }
+      responses:
+        "200": { description: The broadcasts, content: { application/json: { schema: { $ref: "#/components/schemas/BroadcastList" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}/broadcasts/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - { name: id, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getBroadcast
+      summary: Get one broadcast
+      responses:
+        "200": { description: The broadcast, content: { application/json: { schema: { $ref: "#/components/schemas/Broadcast" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: updateBroadcast
+      summary: Start or end a hold, which prevents thinning, expiry and deletion
+      description: 409 for a hold of a recording that has expired.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/BroadcastPatch" } } } }
+      responses:
+        "200": { description: The broadcast, content: { application/json: { schema: { $ref: "#/components/schemas/Broadcast" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteBroadcast
+      summary: Delete a broadcast's recording, cues and entry in the history. Its usage stays.
+      description: 409 if it is held or has not ended.
+      responses:
+        "204": { description: "Deleted. An archiver removes the objects within seconds." }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/usage:
+    get:
+      operationId: listUsage
+      summary: Sum up the usage by channel and period, deleted channels included
+      parameters:
+        - { name: start_date, in: query, description: "As in RFC 3339, with or without the time. An hour that it divides counts in proportion.", schema: { type: string } }
+        - { name: end_date, in: query, description: The first date that is excluded, schema: { type: string } }
+        - { name: period, in: query, description: "In UTC. By default, each channel has one row.", schema: { type: string, enum: [hour, day, month] } }
+        - { name: channel, in: query, description: Only the existing channel of this name, schema: { type: string } }
+        - { name: limit, in: query, description: The number of channels, schema: { type: integer, minimum: 1, maximum: 1000, default: 1000 } }
+        - { name: after, in: query, description: The previous page's next_after, schema: { type: string } }
+      responses:
+        "200": { description: The usage, content: { application/json: { schema: { $ref: "#/components/schemas/UsageList" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/archive/channels:
+    get:
+      operationId: listArchivedChannels
+      summary: List the channels that have a history, also those that were deleted or belonged to an earlier cluster
+      parameters:
+        - { name: limit, in: query, description: The number of channels, schema: { type: integer, minimum: 1, maximum: 1000, default: 1000 } }
+        - { name: after, in: query, description: The previous page's next_after, schema: { type: string } }
+      responses:
+        "200": { description: The channels, content: { application/json: { schema: { $ref: "#/components/schemas/ArchivedChannelList" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/nodes:
     get:
       operationId: listNodes
@@ -320,6 +381,70 @@ components:
         retention_seconds: { type: integer, minimum: 0, description: The time for which media is kept after its broadcast. The default is 30 days. }
         thinning_seconds: { type: integer, minimum: 0, description: The time after a broadcast from which only `thinned_rung` is kept. By default never. }
         thinned_rung: { type: string, description: By default the highest }
+    Broadcast:
+      type: object
+      properties:
+        id: { type: string, description: The broadcast_id of webhooks }
+        start_date: { type: string, format: date-time }
+        end_date: { type: string, format: date-time, description: Null until the broadcast has ended }
+        end_reason: { type: string, enum: [requested, timed_out, interrupted], description: Null until then }
+        cues: { type: array, items: { $ref: "#/components/schemas/Cue" }, description: Each revision of each cue }
+        broadcast_seconds: { type: number }
+        viewer_seconds: { type: number }
+        peak_viewer_count: { type: integer }
+        transcoded_seconds: { type: number }
+        deal_reach: { type: number, description: "Estimated from the players' reports, and null without any" }
+        rungs: { type: array, items: { type: string }, description: Those of which the archive has media }
+        missing_segment_count: { type: integer, description: "Segments that were broadcast, and are gaps in the recording" }
+        held: { type: boolean }
+        expired: { type: boolean }
+    BroadcastList:
+      type: object
+      properties:
+        broadcasts: { type: array, items: { $ref: "#/components/schemas/Broadcast" } }
+        next_after: { type: string, description: Absent on the last page }
+    BroadcastPatch:
+      type: object
+      required: [held]
+      properties:
+        held: { type: boolean }
+    UsageList:
+      type: object
+      properties:
+        usage:
+          type: array
+          items:
+            type: object
+            properties:
+              channel: { type: string }
+              channel_id: { type: string }
+              period_start_date: { type: string, format: date-time }
+              broadcast_seconds: { type: number }
+              viewer_seconds: { type: number }
+              peak_viewer_count: { type: integer }
+              transcoded_seconds: { type: number }
+              deal_reach: { type: number, description: "Estimated from the players' reports, and null without any" }
+        next_after: { type: string, description: Absent on the last page }
+    ArchivedChannelList:
+      type: object
+      properties:
+        channels:
+          type: array
+          items:
+            type: object
+            properties:
+              id: { type: string }
+              name: { type: string }
+              exists: { type: boolean, description: The cluster has a channel with this ID }
+              settings:
+                type: object
+                properties:
+                  history_only: { type: boolean }
+                  recorded_rungs: { type: array, items: { type: string } }
+                  retention_seconds: { type: integer }
+                  thinning_seconds: { type: integer }
+                  thinned_rung: { type: string }
+        next_after: { type: string, description: Absent on the last page }
     Rung:
       type: object
       properties:
@@ -397,6 +522,7 @@ components:
       type: object
       required: [name]
       properties:
+        archived_id: { type: string, description: "The id of a channel in /v1/archive/channels that does not exist. The new one takes over its history and recording settings." }
         name: { type: string, pattern: "^[a-z0-9][a-z0-9_-]{0,63}$" }
         stream_key: { $ref: "#/components/schemas/ChosenKey" }
     CreateKeyRequest:
@@ -467,7 +593,7 @@ components:
       type: object
       properties:
         name: { type: string }
-        role: { type: string, enum: [control, ingest, origin, relay, edge, router] }
+        role: { type: string, enum: [control, ingest, origin, relay, edge, router, archiver] }
         boot_id: { type: string, description: Changes with each start of the process }
         region: { type: string }
         zone: { type: string }
@@ -571,4 +697,10 @@ components:
         cue: { $ref: "#/components/schemas/Cue" }
         channel: { type: string }
         broadcast_id: { type: string }
+        end_reason: { type: string, description: "This and the totals below are in broadcast.ended, unless the archive is off or unavailable" }
+        broadcast_seconds: { type: number }
+        viewer_seconds: { type: number }
+        peak_viewer_count: { type: integer }
+        transcoded_seconds: { type: number }
+        deal_reach: { type: number, description: "Estimated from the players' reports, and null without any" }
         time: { type: string, format: date-time }

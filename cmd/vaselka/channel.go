@@ -47,6 +47,7 @@ func newChannelCommand() *cobra.Command {
 		newRestoreCommand(options),
 	)
 	command.AddCommand(newCueCommands(options)...)
+	command.AddCommand(newHistoryCommands(options)...)
 	return command
 }
 

@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newRoleCommand(topology.RoleRelay, "Run a relay, which passes channels from origins to edges"),
 		newRoleCommand(topology.RoleEdge, "Run an edge, which serves playlists and parts to viewers"),
 		newRoleCommand(topology.RoleRouter, "Run a router, which sends each viewer to edges and serves the watch page"),
+		newRoleCommand(topology.RoleArchiver, "Run an archiver, which records channels in an object store"),
 	)
 	addCommandGroup(root, "Test a cluster:", newEncodeCommand(), newPlayCommand(), newBenchCommand(), newRecordCommand(), newCheckCommand())
 	addCommandGroup(root, "Study players in virtual time:", newSimulateCommand(), newTraceCommand(), newTuneCommand())

@@ -16,10 +16,13 @@ import (
 )
 
 func newCreateCommand(options *adminOptions) *cobra.Command {
-	return buildIssuingCommand(options, "create NAME", "Create a channel and print its stream key",
+	var archivedID uint64
+	command := buildIssuingCommand(options, "create NAME", "Create a channel and print its stream key",
 		func(ctx context.Context, client *admin.Client, name string) (admin.IssuedKey, error) {
-			return client.CreateChannel(ctx, admin.CreateChannelRequest{Name: name})
+			return client.CreateChannel(ctx, admin.CreateChannelRequest{Name: name, ArchivedID: archivedID})
 		})
+	command.Flags().Uint64Var(&archivedID, "archived-id", 0, "take over the history of the deleted channel with this `ID`, from \"channel archived\"")
+	return command
 }
 
 func newKeyCommand(options *adminOptions, use, summary string, revokesOthers bool) *cobra.Command {

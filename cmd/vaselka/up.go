@@ -24,7 +24,7 @@ func newUpCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole cluster and synthetic channels on this machine",
-		Long: `Run 3 control nodes, 2 ingest nodes, 4 origins, 2 relays, 2 edges, a router and synthetic channels on loopback.
+		Long: `Run 3 control nodes, 2 ingest nodes, 4 origins, 2 relays, 2 edges, a router, 2 archivers and synthetic channels on loopback.
 
 Once the channels play, <data-dir>/cluster.json lists the URLs, the admin token, and each node's process ID and
 command. A node that exits is not restarted.
@@ -50,9 +50,10 @@ A variable such as VASELKA_PLAYBACK_KEY_FILE applies to every role that has its 
 	}
 	flags := command.Flags()
 	flags.StringVar(&config.Cluster.DataDirectory, "data-dir", defaultDataDirectory, "`directory` for certificates, logs and the nodes' data")
-	flags.IntVar(&config.Cluster.BasePort, "base-port", 8400, "first of 46 consecutive `port`s; 0 picks a free range")
+	flags.IntVar(&config.Cluster.BasePort, "base-port", 8400, "first of 50 consecutive `port`s; 0 picks a free range")
 	flags.IntVar(&config.ChannelCount, "channels", 2, "`number` of synthetic channels, named demo-1 to demo-N")
 	flags.IntVar(&config.Cluster.RegionCount, "regions", 0, "`number` of regions, named region-1 to region-N; each has its own nodes and ports, and they share the control nodes")
+	flags.StringVar(&config.Cluster.ArchiveURL, "archive-url", "", "`URL` of the store of recordings (default: the directory \"archive\" in --data-dir)")
 	flags.Var(&config.Cluster.NodeFlags, "node-flag", nodeFlagUsage)
 	return command
 }

@@ -179,6 +179,24 @@ groups:
         annotations:
           summary: The webhook receiver has been refusing events.
 
+      - alert: VaselkaArchiveBacklog
+        expr: max(vaselka_archive_backlog_seconds) > 60
+        labels: { severity: warning }
+        annotations:
+          summary: Recordings are {{ $value | humanizeDuration }} behind. The archivers' logs have the store's errors.
+
+      - alert: VaselkaArchiveSpoolFull
+        expr: vaselka_archive_spool_bytes / vaselka_archive_spool_limit_bytes > 0.8 or increase(vaselka_archive_dropped_segments_total[5m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "The spool of {{ $labels.instance }} is nearly full, or it has dropped media. Recordings are about to get gaps."
+
+      - alert: VaselkaRecordingGap
+        expr: sum(increase(vaselka_archive_missing_segments_total[15m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: Recordings lack segments that were broadcast. The archivers' logs name them.
+
       - alert: VaselkaNodeCertificateExpires
         expr: min(vaselka_node_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: { severity: warning }

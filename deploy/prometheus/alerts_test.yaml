@@ -163,3 +163,17 @@ tests:
         eval_time: 9m
         exp_samples:
           - { value: 1, labels: 'ALERTS{alertname="VaselkaChannelsImpaired",alertstate="firing",severity="page"}' }
+
+  - name: an outage of the archive's store warns, and a full spool pages
+    interval: 1m
+    input_series:
+      - { series: 'vaselka_archive_backlog_seconds{instance="a1"}', values: 10 10+60x8 }
+      - { series: 'vaselka_archive_spool_bytes{instance="a1"}', values: 1 1+20x4 100x3 }
+      - { series: 'vaselka_archive_spool_limit_bytes{instance="a1"}', values: 100x9 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 1m, exp_samples: [] }
+      - expr: ALERTS
+        eval_time: 6m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaArchiveBacklog",alertstate="firing",severity="warning"}' }
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaArchiveSpoolFull",alertstate="firing",instance="a1",severity="page"}' }

@@ -81,7 +81,7 @@ func TestAlertRulesAndDashboard(t *testing.T) {
 	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	t.Cleanup(receiver.Close)
 	cluster := harness.StartCluster(t, launcher.Config{
-		NodeCounts:    map[topology.Role]int{topology.RoleIngest: 1},
+		NodeCounts:    map[topology.Role]int{topology.RoleIngest: 1, topology.RoleArchiver: 1},
 		ConfigureNode: func(node *launcher.NodeConfig) { node.Environment = []string{"VASELKA_WEBHOOK_URL=" + receiver.URL} },
 	})
 	prometheusURL := startPrometheus(t, cluster)

@@ -82,7 +82,7 @@ func TestUp(t *testing.T) {
 		_, metrics := harness.FetchURL(t, node.URL+"/metrics")
 		assert.Contains(t, metrics, fmt.Sprintf(`vaselka_node_info{node=%q,role=%q`, node.Name, node.Role))
 	}
-	assert.Equal(t, map[string]int{"control": 3, "ingest": 2, "origin": 4, "relay": 2, "edge": 2, "router": 1}, roleCounts)
+	assert.Equal(t, map[string]int{"control": 3, "ingest": 2, "origin": 4, "relay": 2, "edge": 2, "router": 1, "archiver": 2}, roleCounts)
 	statusCode, _ := harness.FetchURL(t, first.PlaybackURL+"/live/demo-2/index.m3u8")
 	assert.Equal(t, http.StatusOK, statusCode)
 	harness.RunVaselka(t, "channel", "create", "mine", "--data-dir", dataDirectory)

@@ -10,10 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"math"
 	"math/rand/v2"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -44,14 +42,7 @@ func (id RecordingID) getObjectKey(object ObjectID) string {
 	return fmt.Sprintf("%s%016x", id.getObjectPrefix(), uint64(object))
 }
 
-func getHistoryPrefix(channelID uint64) string { return fmt.Sprintf("v1/history/%016x/", channelID) }
-
-// getHistoryKey returns the key of an empty object. Such keys sort from the newest broadcast to the oldest.
-func (id RecordingID) getHistoryKey(startDate time.Time) string {
-	return fmt.Sprintf("%s%016x-%v", getHistoryPrefix(id.ChannelID), math.MaxInt64-startDate.UnixMicro(), id.BroadcastID)
-}
-
-// ObjectID names an immutable object of a recording. It is random, and never 0.
+// ObjectID names an immutable object of a recording. It is a hash of a media object's content, random for a page, and never 0.
 type ObjectID uint64
 
 func newObjectID() ObjectID { return ObjectID(rand.Uint64N(math.MaxUint64) + 1) }
@@ -90,30 +81,13 @@ func (a *Archive) ReadRecording(ctx context.Context, id RecordingID) (*Recording
 	return recording, nil
 }
 
-// ListBroadcasts returns a channel's recordings from the newest to the oldest. It starts behind after, unless that is nil.
-func (a *Archive) ListBroadcasts(ctx context.Context, channelID uint64, after *Recording) iter.Seq2[RecordingID, error] {
-	return func(yield func(RecordingID, error) bool) {
-		prefix, afterKey := getHistoryPrefix(channelID), ""
-		if after != nil {
-			afterKey = after.ID.getHistoryKey(after.StartDate)
-		}
-		for entry, err := range a.store.List(ctx, prefix, afterKey) {
-			if err != nil {
-				yield(RecordingID{}, err)
-				return
-			}
-			var invertedDate, broadcastID uint64
-			if _, err := fmt.Sscanf(entry.Key[len(prefix):], "%16x-%16x", &invertedDate, &broadcastID); err != nil {
-				continue
-			}
-			if !yield(RecordingID{ChannelID: channelID, BroadcastID: media.TimelineID(broadcastID)}, nil) {
-				return
-			}
-		}
-	}
+// CheckStore returns an error unless the store works and can hold recordings.
+func (a *Archive) CheckStore(ctx context.Context) error {
+	return objectstore.CheckConditionalWrites(ctx, a.store, "v1/probe")
 }
 
-// OpenMedia streams size bytes of a media object. Consecutive segments of a rung are adjacent in their object.
+// OpenMedia streams size bytes of a media object. Consecutive segments of a rung are adjacent in their object,
+// unless one has the bytes of a lower rung, whose extent it then shares.
 func (a *Archive) OpenMedia(ctx context.Context, id RecordingID, object ObjectID, offset, size int) (io.ReadCloser, error) {
 	return a.store.OpenRange(ctx, id.getObjectKey(object), int64(offset), int64(size))
 }

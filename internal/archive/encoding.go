@@ -40,6 +40,9 @@ func (r *Recording) visitFields(f *codec.Fields) {
 	f.Message(2, r.root.visitFields)
 	codec.Uint(f, 3, &r.FirstNumber)
 	f.UintList(4, &r.cuePages)
+	f.UintList(5, &r.garbage)
+	codec.Text(f, 6, &r.thinnedRung)
+	codec.Uint(f, 7, &r.thinnedEndNumber)
 }
 
 func (s *Summary) visitFields(f *codec.Fields) {
@@ -56,16 +59,20 @@ func (s *Summary) visitFields(f *codec.Fields) {
 		f.Date(1, &hour.StartDate)
 		f.Message(2, hour.VisitFields)
 	})
+	f.Bool(11, &s.IsHeld)
+	f.Bool(12, &s.IsThinned)
+	f.Bool(13, &s.IsExpired)
+	f.Bool(14, &s.IsDeleted)
 }
 
 // VisitFields defines the usage's encoding.
 func (u *Usage) VisitFields(f *codec.Fields) {
 	f.Duration(1, &u.Duration, time.Microsecond)
-	f.Duration(2, &u.ViewerTime, time.Microsecond)
+	f.Float(2, &u.ViewerSeconds)
 	f.Duration(3, &u.TranscodedTime, time.Microsecond)
 	codec.Bounded(f, 4, &u.PeakViewerCount, math.MaxInt32)
-	f.Duration(5, &u.ReportedViewerTime, time.Microsecond)
-	f.Duration(6, &u.OnTimeViewerTime, time.Microsecond)
+	f.Float(5, &u.ReportedViewerSeconds)
+	f.Float(6, &u.OnTimeViewerSeconds)
 }
 
 // visitFields stores each distinct format once, and its index in each segment.

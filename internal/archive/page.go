@@ -42,9 +42,7 @@ func (s span) extend(next span) span {
 	if next.startDate.Before(s.startDate) {
 		s.startDate = next.startDate
 	}
-	if next.endDate.After(s.endDate) {
-		s.endDate = next.endDate
-	}
+	s.endDate = selectLater(s.endDate, next.endDate)
 	return s
 }
 

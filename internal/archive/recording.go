@@ -25,6 +25,11 @@ type Recording struct {
 	root    page
 	// cuePages are the ObjectIDs of the cues that have left root, oldest first.
 	cuePages []uint64
+	// garbage has the ObjectIDs that the index no longer refers to, until they are deleted.
+	garbage []uint64
+	// thinnedRung and thinnedEndNumber give the target and the progress of the thinning.
+	thinnedRung      string
+	thinnedEndNumber uint64
 }
 
 // GetEndNumber returns the number that the next segment will have.

@@ -62,8 +62,8 @@ func TestLongRecordingIsFoundByDateAndNumber(t *testing.T) {
 	require.True(t, recording.IsEnded)
 	require.Equal(t, mediatest.Ladder, recording.Ladder)
 	require.Equal(t, getDate(segmentCount), recording.EndDate)
-	require.Equal(t, segmentCount*time.Second, recording.SumUsage(time.Time{}, time.Time{}).Duration)
-	require.Equal(t, time.Hour, recording.SumUsage(getDate(3600), getDate(7200)).Duration)
+	require.Equal(t, segmentCount*time.Second, recording.SumUsage().Duration)
+	require.Equal(t, time.Hour, recording.HourlyUsage[1].Duration)
 	require.Len(t, listSegments(t, recording), segmentCount)
 	for _, number := range []uint64{0, 255, 256, 8191, 8192, 8990} {
 		first, end, err := recording.FindNumbers(t.Context(), getDate(float64(number)+0.5), getDate(float64(number)+3))
@@ -91,7 +91,7 @@ func TestMissingSegmentsAreMarkedAndFilledInPlace(t *testing.T) {
 
 	recording = archivetest.Write(t, destination, testID, "shop", records)
 	require.Zero(t, recording.MissingSegmentCount)
-	require.Equal(t, 600*time.Second, recording.SumUsage(time.Time{}, time.Time{}).Duration)
+	require.Equal(t, 600*time.Second, recording.SumUsage().Duration)
 	for _, segment := range listSegments(t, recording) {
 		require.Equal(t, segment.Number+100, segment.Sequence)
 		requireMedia(t, destination, segment, "240p")
@@ -103,9 +103,9 @@ func TestStaleWriterAddsNothingTwice(t *testing.T) {
 	records := buildLog(9).Records
 	stale := archivetest.Write(t, destination, testID, "shop", records[:15])
 	archivetest.Write(t, destination, testID, "shop", records[15:30])
-	recording, err := stale.Append(t.Context(), archive.BuildBatch("shop", records[15:]))
+	recording, _, err := stale.Append(t.Context(), archive.Batch{Segments: archivetest.SplitIntoSegments(records[15:])})
 	require.NoError(t, err)
-	require.Equal(t, 9*time.Second, recording.SumUsage(time.Time{}, time.Time{}).Duration)
+	require.Equal(t, 9*time.Second, recording.SumUsage().Duration)
 	require.Len(t, listSegments(t, recording), 9)
 }
 

@@ -38,14 +38,14 @@ type Segment struct {
 	Date time.Time
 	// MediaTime and Duration are in ticks of media.Timescale.
 	MediaTime, Duration int64
-	// IsMissing marks a gap that the broadcast did not have: no archiver has delivered the segment. Its times are estimates, and a
-	// later state of the recording can have the segment instead.
+	// IsMissing marks a gap that the broadcast did not have: no archiver has delivered the segment's media. Its times may be
+	// estimates, and a later state of the recording can have the segment instead.
 	IsMissing bool
 	Format    *Format
 	// Extents is parallel to Format.Ladder, or is empty if the segment has no media.
 	Extents []Extent
 
-	// firstIndex and recordCount give the range of media.Header.Index. They are 0 if IsMissing.
+	// firstIndex and recordCount give the range of media.Header.Index. They are 0 if not even the headers were delivered.
 	firstIndex, recordCount uint64
 }
 

@@ -7,6 +7,14 @@ import (
 	"vaselka/internal/media"
 )
 
+// The values of Summary.EndReason, besides those of media.Header.EndReason.
+const (
+	// EndRequested is an end by the host or an operator.
+	EndRequested = "requested"
+	// EndInterrupted means that no archiver has seen the broadcast's end. The recording continues if one has more of it after all.
+	EndInterrupted = "interrupted"
+)
+
 // Summary describes a broadcast. It outlasts the broadcast's media.
 type Summary struct {
 	// Revision counts the changes of the recording.
@@ -24,14 +32,21 @@ type Summary struct {
 	MissingSegmentCount int
 	// HourlyUsage has an element for each hour in which a segment starts, in ascending order.
 	HourlyUsage []HourUsage
+	// IsHeld prevents thinning, expiry and deletion.
+	IsHeld bool
+	// IsThinned reports that each segment keeps one rung.
+	IsThinned bool
+	// IsExpired reports that the media is gone. IsDeleted implies it, and leaves nothing but the usage.
+	IsExpired, IsDeleted bool
 }
 
-// Usage is what a stretch of a broadcast has consumed and delivered.
+// Usage is what a stretch of a broadcast has consumed and delivered. The viewers' time can exceed the 292 years of a time.Duration.
 type Usage struct {
-	Duration, ViewerTime, TranscodedTime time.Duration
-	PeakViewerCount                      int
-	// OnTimeViewerTime is the part of ReportedViewerTime in which players displayed frames within 3 s of their capture.
-	ReportedViewerTime, OnTimeViewerTime time.Duration
+	Duration, TranscodedTime time.Duration
+	ViewerSeconds            float64
+	PeakViewerCount          int
+	// OnTimeViewerSeconds is the part of ReportedViewerSeconds in which players displayed frames within 3 s of their capture.
+	ReportedViewerSeconds, OnTimeViewerSeconds float64
 }
 
 // HourUsage is the usage of the segments that start in one hour.
@@ -43,21 +58,48 @@ type HourUsage struct {
 // Add includes other in u.
 func (u *Usage) Add(other Usage) {
 	u.Duration += other.Duration
-	u.ViewerTime += other.ViewerTime
+	u.ViewerSeconds += other.ViewerSeconds
 	u.TranscodedTime += other.TranscodedTime
 	u.PeakViewerCount = max(u.PeakViewerCount, other.PeakViewerCount)
-	u.ReportedViewerTime += other.ReportedViewerTime
-	u.OnTimeViewerTime += other.OnTimeViewerTime
+	u.ReportedViewerSeconds += other.ReportedViewerSeconds
+	u.OnTimeViewerSeconds += other.OnTimeViewerSeconds
 }
 
-// SumUsage returns the usage of the hours that start in [startDate, endDate). A zero date is no limit.
-func (s *Summary) SumUsage(startDate, endDate time.Time) (total Usage) {
+// SumUsage returns the usage of the whole broadcast.
+func (s *Summary) SumUsage() (total Usage) {
 	for _, hour := range s.HourlyUsage {
-		if !hour.StartDate.Before(startDate) && (endDate.IsZero() || hour.StartDate.Before(endDate)) {
-			total.Add(hour.Usage)
-		}
+		total.Add(hour.Usage)
 	}
 	return total
+}
+
+// SelectUsage returns the share of an element of HourlyUsage that is in [startDate, endDate), where a zero date is no limit. If a limit
+// divides the hour, it counts in proportion, so the results for adjacent ranges add up.
+func (s *Summary) SelectUsage(hour HourUsage, startDate, endDate time.Time) Usage {
+	hourStart := selectLater(hour.StartDate, s.StartDate)
+	hourDuration := max(min(hour.StartDate.Add(time.Hour).Sub(hourStart), s.EndDate.Sub(hourStart)), 1)
+	getShareBefore := func(date time.Time) float64 {
+		return min(max(float64(date.Sub(hourStart))/float64(hourDuration), 0), 1)
+	}
+	share := 1 - getShareBefore(startDate)
+	if !endDate.IsZero() {
+		share = getShareBefore(endDate) - getShareBefore(startDate)
+	}
+	if share <= 0 {
+		return Usage{}
+	}
+	return Usage{
+		Duration: time.Duration(share * float64(hour.Duration)), TranscodedTime: time.Duration(share * float64(hour.TranscodedTime)),
+		ViewerSeconds: share * hour.ViewerSeconds, PeakViewerCount: hour.PeakViewerCount,
+		ReportedViewerSeconds: share * hour.ReportedViewerSeconds, OnTimeViewerSeconds: share * hour.OnTimeViewerSeconds,
+	}
+}
+
+func selectLater(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }
 
 func (s *Summary) addUsage(date time.Time, usage Usage) {

@@ -34,6 +34,7 @@ func (r *Recording) update(ctx context.Context, modify func(next *Recording) err
 		next := *r
 		next.Ladder, next.HourlyUsage, next.cuePages = slices.Clone(r.Ladder), slices.Clone(r.HourlyUsage), slices.Clone(r.cuePages)
 		next.root = page{slices.Clone(r.root.children), slices.Clone(r.root.segments), slices.Clone(r.root.cues)}
+		next.garbage = slices.Clone(r.garbage)
 		next.Revision++
 		err := modify(&next)
 		if errors.Is(err, errUnchanged) {
@@ -109,7 +110,7 @@ func (r *Recording) moveEndedCues(ctx context.Context) error {
 
 // rewriteSegments replaces the matching segments below parent, which it modifies, and writes each changed page as a new object.
 // replace receives the matching segments of one page, sets the elements that it changes, and sets those that it removes to nil.
-func (r *Recording) rewriteSegments(ctx context.Context, parent *page, matches func(span) bool, replace func([]*Segment) error) (isChanged bool, err error) {
+func (r *Recording) rewriteSegments(ctx context.Context, parent *page, matches func(span) bool, replace func([]*Segment)) (isChanged bool, err error) {
 	var children []pageReference
 	for _, reference := range parent.children {
 		if matches(reference.span) {
@@ -122,7 +123,10 @@ func (r *Recording) rewriteSegments(ctx context.Context, parent *page, matches f
 			if err != nil {
 				return false, err
 			}
-			if isChanged = isChanged || isChildChanged; len(child.children)+len(child.segments) == 0 {
+			if isChildChanged {
+				isChanged, r.garbage = true, append(r.garbage, uint64(reference.object))
+			}
+			if len(child.children)+len(child.segments) == 0 {
 				continue
 			}
 			if reference.span = child.getSpan(); isChildChanged {
@@ -144,8 +148,8 @@ func (r *Recording) rewriteSegments(ctx context.Context, parent *page, matches f
 		end++
 	}
 	previous := slices.Clone(parent.segments)
-	err = replace(parent.segments[start:end])
+	replace(parent.segments[start:end])
 	isChanged = isChanged || !slices.Equal(previous, parent.segments)
 	parent.segments = slices.DeleteFunc(parent.segments, func(segment *Segment) bool { return segment == nil })
-	return isChanged, err
+	return isChanged, nil
 }

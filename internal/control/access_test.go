@@ -26,7 +26,10 @@ func TestScopedTokenAllowsOnlyItsOperations(t *testing.T) {
 		for scope, expected := range map[admin.Scope][]string{
 			admin.ScopeCues:     {"GET" + cuesPath, "POST" + cuesPath, "PATCH" + cuesPath + "/{id}", "DELETE" + cuesPath + "/{id}"},
 			admin.ScopePlayback: {"POST /v1/channels/{name}/tokens"},
-			admin.ScopeRead:     {"GET /v1/channels", "GET /v1/channels/{name}", "GET /v1/nodes", "GET /v1/pathways"},
+			admin.ScopeRead: {
+				"GET /v1/channels", "GET /v1/channels/{name}", "GET /v1/nodes", "GET /v1/pathways",
+				"GET /v1/channels/{name}/broadcasts", "GET /v1/channels/{name}/broadcasts/{id}", "GET /v1/usage", "GET /v1/archive/channels",
+			},
 		} {
 			authorization := f.issueToken(t, scope)
 			var allowed []string

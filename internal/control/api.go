@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"vaselka/internal/archive"
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/control/admin"
@@ -50,6 +51,8 @@ type Config struct {
 	DefragmentEtcd func(context.Context) error
 	// EtcdMember is nil in tests that run etcd themselves.
 	EtcdMember EtcdMember
+	// Archive is nil if the cluster records nothing.
+	Archive *archive.Archive
 	// TokenKeys is nil if playback needs no token.
 	TokenKeys *token.Keys
 	Logger    *slog.Logger
@@ -114,6 +117,12 @@ func (a *API) listRoutes() []route {
 		newRoute("PATCH /v1/channels/{name}/cues/{id}", admin.ScopeCues, http.StatusOK, a.updateCue),
 		newActionRoute("DELETE /v1/channels/{name}/cues/{id}", admin.ScopeCues, a.endCue),
 		newRoute("POST /v1/channels/{name}/tokens", admin.ScopePlayback, http.StatusCreated, a.createToken),
+		newRoute("GET /v1/channels/{name}/broadcasts", admin.ScopeRead, http.StatusOK, withArchive(a, a.listBroadcasts)),
+		newRoute("GET /v1/channels/{name}/broadcasts/{id}", admin.ScopeRead, http.StatusOK, withArchive(a, a.getBroadcast)),
+		newRoute("PATCH /v1/channels/{name}/broadcasts/{id}", admin.ScopeChannels, http.StatusOK, withArchive(a, a.updateBroadcast)),
+		newRoute("DELETE /v1/channels/{name}/broadcasts/{id}", admin.ScopeChannels, http.StatusNoContent, withArchive(a, a.deleteBroadcast)),
+		newRoute("GET /v1/usage", admin.ScopeRead, http.StatusOK, withArchive(a, a.listUsage)),
+		newRoute("GET /v1/archive/channels", admin.ScopeRead, http.StatusOK, withArchive(a, a.listArchivedChannels)),
 		newRoute("GET /v1/nodes", admin.ScopeRead, http.StatusOK, a.listNodes),
 		newActionRoute("DELETE /v1/nodes/{name}", admin.ScopeAdmin, a.removeNode),
 		newRoute("GET /v1/pathways", admin.ScopeRead, http.StatusOK, a.listPathways),

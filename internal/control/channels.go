@@ -73,6 +73,11 @@ func (a *API) createChannel(request *http.Request, body admin.CreateChannelReque
 		return admin.IssuedKey{}, err
 	}
 	channel := metadata.Channel{ID: 1 + rand.Uint64N(math.MaxUint64), CreatedAt: key.CreatedAt, StreamKeys: []metadata.StreamKey{key}}
+	if body.ArchivedID != 0 {
+		if err := a.adoptArchivedChannel(request.Context(), &channel, body.ArchivedID); err != nil {
+			return admin.IssuedKey{}, err
+		}
+	}
 	channel.EnforcesTokens, issued.ChannelID = a.TokenKeys != nil, channel.ID
 	isCreated, err := a.Channels.Create(request.Context(), body.Name, channel)
 	if err == nil && !isCreated {

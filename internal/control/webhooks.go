@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"vaselka/internal/archive"
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
@@ -42,6 +43,8 @@ type WebhookConfig struct {
 	Etcd       *metadata.Client
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// Archive has the totals of ended broadcasts. It may be nil.
+	Archive *archive.Archive
 	// CheckEtcdSpace returns an error while etcd is nearly full.
 	CheckEtcdSpace func() error
 }

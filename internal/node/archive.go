@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/spf13/pflag"
 
@@ -10,11 +9,8 @@ import (
 	"vaselka/internal/cluster/topology"
 )
 
-// archiveRoles are those that read or write recordings.
-var archiveRoles = []topology.Role{topology.RoleControl, topology.RoleEdge, topology.RoleRouter}
-
 func (c *commonConfig) addArchiveFlag(flags *pflag.FlagSet, role topology.Role) {
-	if slices.Contains(archiveRoles, role) {
+	if role.UsesArchive() {
 		flags.StringVar(&c.archiveURL, "archive-url", "", "`URL` of the store of recordings: file:///DIRECTORY or s3://BUCKET/PREFIX")
 	}
 }

@@ -40,12 +40,13 @@ type commonConfig struct {
 // defaultPorts gives each role its own range, so that one node of each can share a machine. The HTTP port is listed;
 // the role's other listeners follow it.
 var defaultPorts = map[topology.Role]int{
-	topology.RoleRouter:  8400,
-	topology.RoleControl: 8410,
-	topology.RoleOrigin:  8420,
-	topology.RoleRelay:   8430,
-	topology.RoleEdge:    8440,
-	topology.RoleIngest:  8450,
+	topology.RoleRouter:   8400,
+	topology.RoleControl:  8410,
+	topology.RoleOrigin:   8420,
+	topology.RoleRelay:    8430,
+	topology.RoleEdge:     8440,
+	topology.RoleIngest:   8450,
+	topology.RoleArchiver: 8460,
 }
 
 func formatDefaultAddress(role topology.Role, offset int) string {
@@ -73,7 +74,7 @@ func (c *commonConfig) addFlags(flags *pflag.FlagSet, role topology.Role) {
 	flags.StringVar(&c.machine, "machine", "", "`name` of the machine; two nodes on one never count as two copies (default: the host name)")
 	flags.StringVar(&c.location, "location", "", "`name` of the group of viewers that this node is near")
 	flags.StringVar(&c.host, "host", "127.0.0.1", "this machine's `address` in the private network, which replaces HOST in other addresses")
-	flags.StringVar(&c.dataDirectory, "data-dir", "", "`directory` of an origin's records or a control node's etcd data (default: vaselka-data/<name>)")
+	flags.StringVar(&c.dataDirectory, "data-dir", "", "`directory` of an origin's records, an archiver's spool or a control node's etcd data (default: vaselka-data/<name>)")
 	flags.StringVar(&c.certificateDirectory, "certificate-dir", "", "`directory` with ca.crt, "+string(role)+".crt and "+string(role)+".key, from \"vaselka certificate\" (required)")
 	flags.StringSliceVar(&c.etcdAddresses, "etcd", []string{formatDefaultAddress(topology.RoleControl, 2)}, "`host:port,...` of the etcd members")
 	flags.StringVar(&c.peerListen, "peer-listen", formatDefaultAddress(role, 1), "`host:port` of the mutual TLS listener for other nodes")

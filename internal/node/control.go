@@ -85,7 +85,7 @@ func (r *controlRole) setUp(node *Node) error {
 		Writers: origin.Client{Dialer: node.peerDialer}, GetReport: reports.Report,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
 		Pathways: pathways, Roster: roster, DefragmentEtcd: node.etcd.Defragment,
-		TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
+		Archive: node.archive, TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(api.ReclaimCueIDs)
 	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded)
@@ -113,7 +113,7 @@ func (r *controlRole) setUpWebhooks(node *Node, api *control.API, etcdSpace *met
 		}
 	}
 	sender := control.NewWebhookSender(control.WebhookConfig{
-		URL: r.webhookURL, Secret: secret, SelfName: node.self.Name, Directory: node.directory,
+		URL: r.webhookURL, Secret: secret, SelfName: node.self.Name, Directory: node.directory, Archive: node.archive,
 		Roster: api.Roster, States: api.States, Etcd: node.etcd, CheckEtcdSpace: etcdSpace.CheckSpace, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(sender.Run)

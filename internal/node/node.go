@@ -86,12 +86,13 @@ type Node struct {
 func New(name topology.Role, flags *pflag.FlagSet, network Network) *Node {
 	node := &Node{flags: flags, network: network, self: topology.Node{Role: name, ProtocolVersion: wire.ProtocolVersion}}
 	node.role = map[topology.Role]role{
-		topology.RoleControl: new(controlRole),
-		topology.RoleIngest:  new(ingestRole),
-		topology.RoleOrigin:  new(originRole),
-		topology.RoleRelay:   new(relayRole),
-		topology.RoleEdge:    new(edgeRole),
-		topology.RoleRouter:  new(routerRole),
+		topology.RoleControl:  new(controlRole),
+		topology.RoleIngest:   new(ingestRole),
+		topology.RoleOrigin:   new(originRole),
+		topology.RoleRelay:    new(relayRole),
+		topology.RoleEdge:     new(edgeRole),
+		topology.RoleRouter:   new(routerRole),
+		topology.RoleArchiver: new(archiverRole),
 	}[name]
 	node.config.addFlags(flags, name)
 	node.role.addFlags(flags)

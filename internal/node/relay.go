@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"os"
 	"runtime/debug"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/fanout"
 )
 
@@ -30,13 +32,15 @@ func (n *Node) addFanout(config fanout.Config) *fanout.Node {
 		debug.SetGCPercent(50)
 	}
 	config.Self, config.Directory, config.Dialer = n.self, n.directory, n.peerDialer
-	config.MemoryBudget, config.Logger, config.Registerer = applyMemoryLimit(), n.logger, n.registry
+	config.MemoryBudget, config.Logger, config.Registerer = cmp.Or(config.MemoryBudget, applyMemoryLimit()), n.logger, n.registry
 	roster := metadata.NewOriginRoster(n.etcd)
 	n.addTask(roster.Run)
 	config.ListRosterOrigins = roster.ListOrigins
 	tree := fanout.NewNode(config)
 	n.addTask(tree.Run)
-	n.statusSources = append(n.statusSources, treeReporter{tree})
+	if n.self.Role != topology.RoleArchiver { // It serves no viewer, so it has no bearing on a channel's health.
+		n.statusSources = append(n.statusSources, treeReporter{tree})
+	}
 	return tree
 }
 

@@ -24,13 +24,30 @@ func Open(t testing.TB) (*archive.Archive, string) {
 func Write(t testing.TB, destination *archive.Archive, id archive.RecordingID, channelName string, records []*media.Record) *archive.Recording {
 	recording, err := destination.ReadOrCreateRecording(t.Context(), id)
 	require.NoError(t, err)
-	whole := archive.BuildBatch(channelName, records)
+	whole := SplitIntoSegments(records)
+	if len(whole) > 0 && records[0].Index == 0 && recording.GetEndSequence() > 0 { // A new timeline directly follows the recording.
+		whole[0].PreviousSequence = recording.GetEndSequence() - 1
+	}
 	const maxObjectCount = 20
-	for segments := range slices.Chunk(whole.Segments, max(3, len(whole.Segments)/maxObjectCount)) {
-		recording, err = recording.Append(t.Context(), archive.Batch{ChannelName: channelName, Segments: segments})
+	for segments := range slices.Chunk(whole, max(3, len(whole)/maxObjectCount)) {
+		recording, _, err = recording.Append(t.Context(), archive.Batch{Channel: archive.Channel{ID: id.ChannelID, Name: channelName}, Segments: segments})
 		require.NoError(t, err)
 	}
-	recording, err = recording.Append(t.Context(), archive.Batch{ChannelName: channelName, End: whole.End})
-	require.NoError(t, err)
 	return recording
+}
+
+// SplitIntoSegments groups records, of which the first is a part 0, as an archiver does that has received all of them.
+func SplitIntoSegments(records []*media.Record) (segments []archive.SourceSegment) {
+	for index, record := range records {
+		if record.Part == 0 {
+			segments = append(segments, archive.SourceSegment{})
+		}
+		segment := &segments[len(segments)-1]
+		if record.Part == 0 && index > 0 {
+			segment.PreviousSequence = records[index-1].Sequence
+		}
+		segment.Records = append(segment.Records, record)
+		segment.Usage.Duration += media.TicksToDuration(record.Duration)
+	}
+	return segments
 }

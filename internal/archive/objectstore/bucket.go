@@ -149,6 +149,16 @@ func (b *bucketStore) List(ctx context.Context, prefix, afterKey string) iter.Se
 	}
 }
 
-func (b *bucketStore) Delete(ctx context.Context, key string) error {
-	return b.convertError(key, b.client.RemoveObject(ctx, b.bucket, b.prefix+key, minio.RemoveObjectOptions{}))
+// Delete sends one request per 1,000 keys.
+func (b *bucketStore) Delete(ctx context.Context, keys ...string) error {
+	objects := make(chan minio.ObjectInfo, len(keys))
+	for _, key := range keys {
+		objects <- minio.ObjectInfo{Key: b.prefix + key}
+	}
+	close(objects)
+	var firstErr error
+	for failure := range b.client.RemoveObjects(ctx, b.bucket, objects, minio.RemoveObjectsOptions{}) {
+		firstErr = cmp.Or(firstErr, b.convertError(strings.TrimPrefix(failure.ObjectName, b.prefix), failure.Err))
+	}
+	return cmp.Or(firstErr, ctx.Err())
 }

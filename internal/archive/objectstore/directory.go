@@ -21,9 +21,9 @@ import (
 const (
 	// lockFileName is the file that serializes the calls of CompareAndSwap in its directory.
 	lockFileName = ".lock"
-	// temporaryPrefix starts the name of a file that is being written. List returns such files, so that their owner can delete those
+	// TemporaryPrefix starts the name of a file that is being written. List returns such files, so that their owner can delete those
 	// that a crash has left.
-	temporaryPrefix = "~"
+	TemporaryPrefix = "~"
 )
 
 // directoryStore has one file per object.
@@ -102,7 +102,7 @@ func writeAtomically(path string, slices [][]byte, rename func(temporaryPath str
 	if err := createDirectory(directory); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(directory, temporaryPrefix)
+	file, err := os.CreateTemp(directory, TemporaryPrefix)
 	if err != nil {
 		return err
 	}
@@ -163,9 +163,12 @@ func (d *directoryStore) List(_ context.Context, prefix, afterKey string) iter.S
 	}
 }
 
-func (d *directoryStore) Delete(_ context.Context, key string) error {
-	if err := os.Remove(d.getPath(key)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+// Delete also removes an empty directory that a key names.
+func (d *directoryStore) Delete(_ context.Context, keys ...string) error {
+	for _, key := range keys {
+		if err := os.Remove(d.getPath(key)); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTEMPTY) {
+			return err
+		}
 	}
 	return nil
 }

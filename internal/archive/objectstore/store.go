@@ -40,8 +40,8 @@ type Store interface {
 	CompareAndSwap(ctx context.Context, key string, expected Version, data []byte) (Version, error)
 	// List returns, in ascending order, the objects directly below prefix whose keys follow afterKey. prefix ends with "/".
 	List(ctx context.Context, prefix, afterKey string) iter.Seq2[Entry, error]
-	// Delete succeeds if the key has no object.
-	Delete(ctx context.Context, key string) error
+	// Delete ignores the keys that have no object.
+	Delete(ctx context.Context, keys ...string) error
 }
 
 // Open returns the store at file:///DIRECTORY or s3://BUCKET/PREFIX. It sends no request.
@@ -64,4 +64,20 @@ func Open(rawURL string) (Store, error) {
 // FormatDirectoryURL returns the URL of the store in a directory, whose path is absolute.
 func FormatDirectoryURL(directory string) string {
 	return (&url.URL{Scheme: "file", Path: directory}).String()
+}
+
+// CheckConditionalWrites returns an error if the store fails, or ignores the condition of CompareAndSwap, as some S3 servers do.
+// It overwrites the object at key.
+func CheckConditionalWrites(ctx context.Context, store Store, key string) error {
+	if err := store.Put(ctx, key, []byte("probe")); err != nil {
+		return err
+	}
+	for _, wrongVersion := range []Version{"", "00000000000000000000000000000000"} {
+		if _, err := store.CompareAndSwap(ctx, key, wrongVersion, []byte("probe")); err == nil {
+			return errors.New("the store ignores If-Match or If-None-Match in a PUT, expected support for conditional writes")
+		} else if !errors.Is(err, ErrConflict) {
+			return err
+		}
+	}
+	return nil
 }

@@ -10,12 +10,13 @@ import (
 )
 
 const (
-	control = topology.RoleControl
-	ingest  = topology.RoleIngest
-	origin  = topology.RoleOrigin
-	relay   = topology.RoleRelay
-	edge    = topology.RoleEdge
-	router  = topology.RoleRouter
+	control  = topology.RoleControl
+	ingest   = topology.RoleIngest
+	origin   = topology.RoleOrigin
+	relay    = topology.RoleRelay
+	edge     = topology.RoleEdge
+	router   = topology.RoleRouter
+	archiver = topology.RoleArchiver
 )
 
 // services maps the name of a peer service to the roles on which it may be called.
@@ -49,6 +50,10 @@ var policy = map[topology.Role]struct {
 	router: {
 		metadata.Permissions{ReadTables: []string{"nodes", "broadcasts", "catalog", "pathways"}},
 		services{"status": {edge}, "thumbnails": {ingest}},
+	},
+	archiver: {
+		metadata.Permissions{ReadTables: []string{"nodes", "roster/origin", "broadcasts", "channels"}},
+		services{"fanout-media": {origin}, "fanout-barrier": {origin}, "status": {edge, router}},
 	},
 }
 

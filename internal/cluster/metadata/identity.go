@@ -43,6 +43,7 @@ func isSentBy(ctx context.Context, node topology.Node) bool {
 // leaseTags are the low bits of lease IDs.
 var leaseTags = map[topology.Role]int64{
 	topology.RoleControl: 1, topology.RoleIngest: 2, topology.RoleOrigin: 3, topology.RoleRelay: 4, topology.RoleEdge: 5, topology.RoleRouter: 6,
+	topology.RoleArchiver: 7,
 }
 
 // deriveLeaseID shows whose lease a request names, without a read.

@@ -8,17 +8,23 @@ type Role string
 
 // The node roles.
 const (
-	RoleControl Role = "control"
-	RoleIngest  Role = "ingest"
-	RoleOrigin  Role = "origin"
-	RoleRelay   Role = "relay"
-	RoleEdge    Role = "edge"
-	RoleRouter  Role = "router"
+	RoleControl  Role = "control"
+	RoleIngest   Role = "ingest"
+	RoleOrigin   Role = "origin"
+	RoleRelay    Role = "relay"
+	RoleEdge     Role = "edge"
+	RoleRouter   Role = "router"
+	RoleArchiver Role = "archiver"
 )
 
 // ListRoles returns all roles: the control plane, and then the others in the direction of the media.
 func ListRoles() []Role {
-	return []Role{RoleControl, RoleIngest, RoleOrigin, RoleRelay, RoleEdge, RoleRouter}
+	return []Role{RoleControl, RoleIngest, RoleOrigin, RoleRelay, RoleEdge, RoleRouter, RoleArchiver}
+}
+
+// UsesArchive reports whether the role reads or writes recordings.
+func (r Role) UsesArchive() bool {
+	return r == RoleControl || r == RoleEdge || r == RoleRouter || r == RoleArchiver
 }
 
 var labelPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)

@@ -103,6 +103,8 @@ type CreateChannelRequest struct {
 	Name string `json:"name"`
 	// StreamKey is generated if it is empty.
 	StreamKey string `json:"stream_key,omitempty"`
+	// ArchivedID, unless it is 0, is that of an ArchivedChannel whose history and recording settings the new channel takes over.
+	ArchivedID uint64 `json:"archived_id,string,omitempty"`
 }
 
 // StreamKey identifies one of a channel's stream keys.
@@ -204,6 +206,9 @@ type Event struct {
 	Cue *Cue `json:"cue,omitempty"`
 	// SourceDelaySeconds is set in EventHostLate. It is the time from capture to the writer.
 	SourceDelaySeconds float64 `json:"source_delay_seconds,omitempty"`
+	// EndReason and Usage are set in EventEnded, unless the archive is off or unavailable.
+	EndReason string `json:"end_reason,omitempty"`
+	*Usage
 }
 
 // The values of Event.Type.

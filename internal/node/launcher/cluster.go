@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"vaselka/internal/archive/objectstore"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
@@ -28,6 +29,7 @@ type Cluster struct {
 	PlaybackTLSURL string `json:"playback_tls_url"`
 	AdminURL       string `json:"admin_url"`
 	AdminToken     string `json:"admin_token"`
+	ArchiveURL     string `json:"archive_url,omitempty"`
 	// AuthorityPath is the PEM certificate that clients of the TLS listeners must trust.
 	AuthorityPath string        `json:"ca_file"`
 	Nodes         []*Node       `json:"-"`
@@ -83,6 +85,9 @@ func (c *Cluster) prepare(config Config) (err error) {
 		return err
 	}
 	c.AuthorityPath = pki.GetServerFiles(c.directory.certificateDirectory()).Authority
+	if c.ArchiveURL = config.ArchiveURL; c.ArchiveURL == "" && config.NodeCounts[topology.RoleArchiver] > 0 {
+		c.ArchiveURL = objectstore.FormatDirectoryURL(c.directory.path("archive"))
+	}
 	for _, node := range c.Nodes {
 		node.URL = "http://" + node.addresses["http"]
 		if address := node.addresses["https"]; address != "" {
@@ -138,6 +143,9 @@ func (c *Cluster) buildArguments(node *Node) []string {
 	}
 	if node.Location != "" {
 		arguments = append(arguments, "--location="+node.Location)
+	}
+	if c.ArchiveURL != "" && node.Role.UsesArchive() {
+		arguments = append(arguments, "--archive-url="+c.ArchiveURL)
 	}
 	for _, name := range listenerNames[node.Role] {
 		arguments = append(arguments, fmt.Sprintf("--%s-listen=%s", name, node.addresses[name]))

@@ -21,10 +21,12 @@ type Config struct {
 	// BasePort is the first of the consecutive ports that nodes listen on. With 0, a free range is chosen.
 	BasePort int
 	// NodeCounts overrides the default count of a role: 3 control nodes, 4 origins, 2 relays, 2 edges, 1 router and
-	// no ingest node.
+	// no ingest node or archiver.
 	NodeCounts map[topology.Role]int
 	// RegionCount, unless it is 0, names that many regions. Each has NodeCounts of every role but the control nodes, which they share.
 	RegionCount int
+	// ArchiveURL is the store of recordings. In a cluster with archivers, its default is the directory "archive" in DataDirectory.
+	ArchiveURL string
 	// ConfigureNode may change each node's defaults before any node starts.
 	ConfigureNode func(*NodeConfig)
 	// NodeFlags follow a node's ExtraArguments, and so override them.
@@ -79,6 +81,7 @@ var defaultNodeCounts = []struct {
 	{topology.RoleRelay, 2},
 	{topology.RoleEdge, 2},
 	{topology.RoleIngest, 0},
+	{topology.RoleArchiver, 0},
 }
 
 // FormatZone returns the zone of a role's node with the given zero-based index.

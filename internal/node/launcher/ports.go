@@ -21,12 +21,13 @@ import (
 
 // listenerNames lists each role's listeners. A listener's flag is --<name>-listen.
 var listenerNames = map[topology.Role][]string{
-	topology.RoleControl: {"http", "https", "peer", "etcd", "raft"},
-	topology.RoleOrigin:  {"http", "peer", "ingest"},
-	topology.RoleIngest:  {"http", "peer", "ingest"},
-	topology.RoleRelay:   {"http", "peer"},
-	topology.RoleEdge:    {"http", "https", "peer"},
-	topology.RoleRouter:  {"http", "https", "peer"},
+	topology.RoleControl:  {"http", "https", "peer", "etcd", "raft"},
+	topology.RoleOrigin:   {"http", "peer", "ingest"},
+	topology.RoleIngest:   {"http", "peer", "ingest"},
+	topology.RoleRelay:    {"http", "peer"},
+	topology.RoleArchiver: {"http", "peer"},
+	topology.RoleEdge:     {"http", "https", "peer"},
+	topology.RoleRouter:   {"http", "https", "peer"},
 }
 
 const freeRangeAttemptCount = 20

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
@@ -23,6 +24,9 @@ import (
 const (
 	announcementInterval = 30 * time.Second
 	playbackTimeout      = time.Minute
+	// These keep the recordings of any number of synthetic channels small. A whole ladder takes 77 MB a minute.
+	retentionSeconds          = 120
+	fullyRecordedChannelCount = 4
 )
 
 // Config describes a demonstration.
@@ -43,7 +47,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func runCluster(ctx context.Context, config Config) error {
-	config.Cluster.NodeCounts = map[topology.Role]int{topology.RoleIngest: 2}
+	config.Cluster.NodeCounts = map[topology.Role]int{topology.RoleIngest: 2, topology.RoleArchiver: 2}
 	config.Cluster.ConfigureNode = func(node *launcher.NodeConfig) {
 		if node.Role == topology.RoleOrigin {
 			// With two edges the default would bypass the relays, which are part of what is being shown.
@@ -68,6 +72,13 @@ func runCluster(ctx context.Context, config Config) error {
 			host, err := NewHost(ctx, cluster, name, media.PartTarget*time.Duration(index)/time.Duration(config.ChannelCount))
 			if err != nil {
 				return err
+			}
+			settings := admin.SettingsPatch{RetentionSeconds: new(int64(retentionSeconds))}
+			if index >= fullyRecordedChannelCount {
+				settings.RecordedRungs = &[]string{"240p"}
+			}
+			if _, err := cluster.Admin.UpdateSettings(ctx, name, settings); err != nil {
+				return fmt.Errorf("set the retention of channel %s: %w", name, err)
 			}
 			if _, err := cluster.IssueTokenIfRequired(ctx, name); err != nil {
 				return fmt.Errorf("channel %s is private: set VASELKA_PLAYBACK_KEY_FILE, or use another --data-dir: %w", name, err)

@@ -1,0 +1,209 @@
+package archiver
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/media"
+)
+
+const (
+	// timelineChangeDelay is how long a new timeline waits for the last records of the lost one, which its writer loads in the background.
+	timelineChangeDelay = 3 * time.Second
+	// orderTimeout is how long an incomplete segment holds back the later ones.
+	orderTimeout = 5 * time.Second
+	// fetchedSegmentCount is the number of segments whose payloads are requested at once.
+	fetchedSegmentCount = 3
+	// maxPendingCount bounds the memory of a channel while the spool's disk hangs.
+	maxPendingCount = 64
+)
+
+type segmentKey struct {
+	timeline media.TimelineID
+	sequence uint64
+}
+
+// pendingSegment is a segment of the window that has not been taken.
+type pendingSegment struct {
+	segmentKey
+	channelID uint64
+	// records are consecutive from part 0, and keep each payload that the window has had.
+	records          []*media.Record
+	previousSequence uint64
+	// successor is the header that follows records in the window, or nil.
+	successor  *media.Header
+	isInWindow bool
+	// delayStart is when the segment was first seen next to a change of the timeline, and blockStart when it first held back another.
+	delayStart, blockStart time.Time
+}
+
+// assembler turns the windows of a channel into whole segments. A window can gain records and payloads at any position, so it
+// treats them as a set and keeps no cursor. It has no I/O and no clock.
+type assembler struct {
+	// pending is sorted by sequence number.
+	pending []*pendingSegment
+	// takenCounts has the number of records of each taken segment of the window.
+	takenCounts map[segmentKey]int
+}
+
+// takenSegment is a segment with the recording that it belongs to.
+type takenSegment struct {
+	id archive.RecordingID
+	archive.SourceSegment
+}
+
+// payloadRequest names rungs of one record.
+type payloadRequest struct {
+	position media.Position
+	rungs    media.RungSet
+}
+
+func newAssembler() *assembler { return &assembler{takenCounts: map[segmentKey]int{}} }
+
+// observe takes references to the window's new records and payloads, before the window drops the payloads.
+func (a *assembler) observe(channelID uint64, window fanout.Window) {
+	for _, segment := range a.pending {
+		segment.isInWindow = false
+	}
+	for start, end := 0, 0; start < len(window); start = end {
+		first := window[start]
+		for end = start + 1; end < len(window) && window[end].Sequence == first.Sequence && window[end].Index == window[end-1].Index+1; {
+			end++
+		}
+		key := segmentKey{first.Timeline, first.Sequence}
+		if first.BroadcastID == 0 || first.Part != 0 || channelID == 0 || end-start <= a.takenCounts[key] {
+			continue
+		}
+		segment := a.usePending(key, channelID)
+		segment.isInWindow, segment.successor = true, nil
+		if start > 0 {
+			segment.previousSequence = window[start-1].Sequence
+		}
+		if end < len(window) {
+			segment.successor = &window[end].Header
+		}
+		for index, record := range window[start:end] {
+			if index == len(segment.records) {
+				segment.records = append(segment.records, record)
+			} else if segment.records[index].MissingRungs() != 0 {
+				segment.records[index] = segment.records[index].MergePayload(record)
+			}
+		}
+	}
+	a.pending = slices.Delete(a.pending, 0, max(len(a.pending)-maxPendingCount, 0))
+	if len(a.takenCounts) > len(window) {
+		maps.DeleteFunc(a.takenCounts, func(key segmentKey, _ int) bool {
+			return window.FindRecord(media.Position{Sequence: key.sequence}) == nil
+		})
+	}
+}
+
+func (a *assembler) usePending(key segmentKey, channelID uint64) *pendingSegment {
+	index, isFound := slices.BinarySearchFunc(a.pending, key, func(segment *pendingSegment, key segmentKey) int {
+		return cmp.Or(cmp.Compare(segment.sequence, key.sequence), cmp.Compare(segment.timeline, key.timeline))
+	})
+	if !isFound {
+		a.pending = slices.Insert(a.pending, index, &pendingSegment{segmentKey: key, channelID: channelID})
+	}
+	return a.pending[index]
+}
+
+func (s *pendingSegment) toTaken() takenSegment {
+	return takenSegment{
+		archive.RecordingID{ChannelID: s.channelID, BroadcastID: s.records[0].BroadcastID},
+		archive.SourceSegment{Records: slices.Clone(s.records), PreviousSequence: s.previousSequence},
+	}
+}
+
+// listPending returns what take would return if every pending segment were complete.
+func (a *assembler) listPending() (segments []takenSegment) {
+	for _, segment := range a.pending {
+		segments = append(segments, segment.toTaken())
+	}
+	return segments
+}
+
+// markStored skips a segment that the archive or the spool has already, unless it has more records by now.
+func (a *assembler) markStored(stored archive.Descriptor) {
+	key := segmentKey{stored.Timeline, stored.Sequence}
+	a.takenCounts[key] = int(stored.RecordCount)
+	a.pending = slices.DeleteFunc(a.pending, func(segment *pendingSegment) bool {
+		return segment.segmentKey == key && len(segment.records) <= int(stored.RecordCount)
+	})
+}
+
+// hasAllRecords reports whether no further record of the segment is expected.
+func (s *pendingSegment) hasAllRecords(now time.Time) bool {
+	first, last := s.records[0], s.records[len(s.records)-1]
+	isCut := last.NextPosition().Part > 0
+	endsTimeline := isCut && s.successor != nil && s.successor.Timeline != s.timeline
+	if endsTimeline || first.Index == 0 && first.Timeline != first.BroadcastID {
+		if s.delayStart.IsZero() {
+			s.delayStart = now
+		}
+		if now.Sub(s.delayStart) < timelineChangeDelay {
+			return false
+		}
+	}
+	return !isCut || endsTimeline || s.successor != nil && s.successor.Index == last.Index+1
+}
+
+func (s *pendingSegment) listMissingPayloads(selectRungs func(uint64, media.Ladder) media.RungSet) (requests []payloadRequest) {
+	for _, record := range s.records {
+		if rungs := record.MissingRungs() & selectRungs(s.channelID, record.Ladder); rungs != 0 {
+			requests = append(requests, payloadRequest{record.Position, rungs})
+		}
+	}
+	return requests
+}
+
+// take returns the segments that are complete or can no longer become so, and the payloads that the next ones lack. selectRungs
+// returns the recorded rungs of a channel ID.
+func (a *assembler) take(now time.Time, selectRungs func(uint64, media.Ladder) media.RungSet) (taken []takenSegment, requests []payloadRequest) {
+	isBlocked, fetchedCount := false, 0
+	a.pending = slices.DeleteFunc(a.pending, func(segment *pendingSegment) bool {
+		missing, hasAllRecords := segment.listMissingPayloads(selectRungs), segment.hasAllRecords(now)
+		if segment.isInWindow && (isBlocked || !hasAllRecords || len(missing) > 0) {
+			if !isBlocked && segment.blockStart.IsZero() && segment.successor != nil {
+				segment.blockStart = now
+			}
+			isOverdue := !segment.blockStart.IsZero() && now.Sub(segment.blockStart) >= orderTimeout
+			if len(missing) > 0 && fetchedCount < fetchedSegmentCount {
+				if requests = append(requests, missing...); !isOverdue {
+					fetchedCount++
+				}
+			}
+			isBlocked = isBlocked || !isOverdue
+			return false
+		}
+		result := segment.toTaken()
+		// The last records of a broadcast that has vanished are all that there is. Those before a hole are not.
+		result.IsMediaLost = len(missing) > 0 || !hasAllRecords && segment.successor != nil && segment.successor.Timeline == segment.timeline
+		for index, record := range result.Records {
+			result.Records[index] = selectRecord(record, selectRungs(segment.channelID, record.Ladder), result.IsMediaLost)
+		}
+		taken, a.takenCounts[segment.segmentKey] = append(taken, result), len(segment.records)
+		return true
+	})
+	return taken, requests
+}
+
+// selectRecord returns a copy of the record with only what a recording needs.
+func selectRecord(record *media.Record, rungs media.RungSet, isMediaLost bool) *media.Record {
+	if isMediaLost {
+		rungs = 0
+	}
+	selected := &media.Record{Header: record.Header}
+	selected.ResumeState, selected.Events = nil, nil
+	parts, omittedRungs := record.SelectPayload(rungs)
+	if selected.OmittedRungs = omittedRungs; len(parts) == 1 {
+		selected.Payload = parts[0]
+	} else if len(parts) > 1 {
+		selected.Payload = slices.Concat(parts...)
+	}
+	return selected
+}

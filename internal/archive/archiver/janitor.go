@@ -1,0 +1,171 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/transport/wait"
+)
+
+const (
+	janitorInterval = 2 * time.Second
+	// maxReviewCount bounds the concurrent reviews, each of which can hold 16 MiB.
+	maxReviewCount = 8
+	reviewTimeout  = 2 * time.Minute
+	// interruptionDelay is how long a recording stays open after its broadcast has vanished without an end.
+	interruptionDelay = time.Minute
+	// creationTimeout is how long a review waits for the root that was to follow it.
+	creationTimeout = time.Hour
+)
+
+// janitor applies retention to the recordings of the channels whose first archiver this node is, deleted channels included.
+type janitor struct {
+	*Archiver
+	// channels has etcd's channels during a pass.
+	channels map[uint64]archive.Channel
+
+	appliedMutex sync.Mutex
+	// applied has each channel's settings when its recordings were last known to be scheduled for them.
+	applied map[uint64]archive.Channel
+}
+
+func (j *janitor) run(ctx context.Context) {
+	for wait.Sleep(ctx, janitorInterval) {
+		if err := j.runPass(ctx); err != nil && ctx.Err() == nil {
+			j.metrics.errorCount.Inc()
+			j.warn("retention will be applied later", "error", err)
+		}
+	}
+}
+
+func (j *janitor) runPass(ctx context.Context) error {
+	channels, isCurrent := j.ListChannels()
+	if !isCurrent { // An operator may have lengthened a retention.
+		return nil
+	}
+	// Each pass starts with current settings, and what it leaves is still due in the next.
+	ctx, cancel := context.WithTimeout(ctx, reviewTimeout)
+	defer cancel()
+	j.channels = make(map[uint64]archive.Channel, len(channels))
+	for _, channel := range channels {
+		j.channels[channel.ID] = channel
+	}
+	var group errgroup.Group
+	group.SetLimit(maxReviewCount)
+	candidates := j.listCandidates(false)
+	for _, channel := range channels {
+		if !j.isApplied(channel) && j.isFirstOf(candidates, channel.ID) {
+			group.Go(func() error { return ignoreAbsence(j.syncChannel(ctx, channel.ID)) })
+		}
+	}
+	for review, err := range j.Archive.ListDueReviews(ctx, time.Now()) {
+		if err != nil {
+			return errors.Join(err, group.Wait())
+		}
+		if j.isFirstOf(candidates, review.ID.ChannelID) {
+			group.Go(func() error { return j.reviewRecording(ctx, review) })
+		}
+	}
+	return group.Wait()
+}
+
+func ignoreAbsence(_ archive.Channel, err error) error {
+	if errors.Is(err, archive.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+func (j *janitor) isApplied(channel archive.Channel) bool {
+	j.appliedMutex.Lock()
+	defer j.appliedMutex.Unlock()
+	return reflect.DeepEqual(j.applied[channel.ID], channel)
+}
+
+// syncChannel returns a channel's settings: those of etcd, or the last stored ones if etcd has no such channel. After a change it
+// schedules every recording, and only then stores the new settings.
+func (j *janitor) syncChannel(ctx context.Context, channelID uint64) (archive.Channel, error) {
+	stored, err := j.Archive.ReadChannel(ctx, channelID)
+	current, exists := j.channels[channelID]
+	if !exists || err != nil && !errors.Is(err, archive.ErrNotFound) {
+		return stored, err
+	}
+	if err == nil && !reflect.DeepEqual(stored, current) {
+		for id, err := range j.Archive.ListBroadcasts(ctx, channelID, nil) {
+			if err == nil {
+				err = j.Archive.ScheduleReview(ctx, archive.Review{ID: id, DueSeconds: time.Now().Unix() + 1})
+			}
+			if err != nil {
+				return current, err
+			}
+		}
+		if err := j.Archive.WriteChannel(ctx, current); err != nil {
+			return current, err
+		}
+	}
+	j.appliedMutex.Lock()
+	defer j.appliedMutex.Unlock()
+	j.applied[channelID] = current
+	return current, nil
+}
+
+func (j *janitor) reviewRecording(ctx context.Context, review archive.Review) error {
+	recording, err := j.Archive.ReadRecording(ctx, review.ID)
+	if errors.Is(err, archive.ErrNotFound) && time.Since(review.ScheduledAt) < creationTimeout {
+		return nil
+	} else if errors.Is(err, archive.ErrNotFound) {
+		return j.Archive.CompleteReview(ctx, review)
+	}
+	var dueDate time.Time
+	if err == nil {
+		dueDate, err = j.applyRetention(ctx, recording)
+	}
+	if err == nil && !dueDate.IsZero() {
+		err = j.Archive.ScheduleReview(ctx, archive.Review{ID: review.ID, DueSeconds: max(dueDate.Unix(), review.DueSeconds) + 1})
+	}
+	if err != nil {
+		return fmt.Errorf("recording %v: %w", review.ID, err)
+	}
+	return j.Archive.CompleteReview(ctx, review)
+}
+
+func (j *janitor) applyRetention(ctx context.Context, recording *archive.Recording) (dueDate time.Time, err error) {
+	channel, err := j.syncChannel(ctx, recording.ID.ChannelID)
+	if err != nil {
+		return time.Time{}, err
+	}
+	// A pass can be long, and its settings are those of its start.
+	if current := j.FindChannel(channel.Name); current.ID == channel.ID {
+		channel = current
+	}
+	if isInterrupted, err := j.isInterrupted(ctx, recording, channel.Name); err != nil {
+		return time.Time{}, err
+	} else if isInterrupted {
+		if recording, err = recording.MarkInterrupted(ctx); err != nil {
+			return time.Time{}, err
+		}
+	}
+	return recording.ApplyRetention(ctx, channel.Settings, time.Now())
+}
+
+// isInterrupted reports whether an open recording's broadcast is over, although no spool seems to have its end.
+func (j *janitor) isInterrupted(ctx context.Context, recording *archive.Recording, channelName string) (bool, error) {
+	if recording.IsEnded || time.Since(recording.EndDate) < interruptionDelay || time.Since(j.findOldestChunkTime()) > gapDelay {
+		return false, nil
+	}
+	if j.FindChannel(channelName).ID != recording.ID.ChannelID || !slices.Contains(j.ListBroadcasting(), channelName) {
+		return true, nil
+	}
+	for newest, err := range j.Archive.ListBroadcasts(ctx, recording.ID.ChannelID, nil) {
+		return err == nil && newest != recording.ID, err
+	}
+	return false, nil
+}

@@ -1,0 +1,257 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/media/codec"
+	"vaselka/internal/transport/wait"
+)
+
+// The delays only save requests and keep playlists from changing. Any order of uploads gives the same recording.
+const (
+	// standbyDelay is how long the second archiver waits for a recording to grow before it uploads. finalStandbyDelay applies once the
+	// broadcast has ended or the node drains.
+	standbyDelay, finalStandbyDelay = 8 * time.Second, time.Second
+	// yieldDelay lets the first archiver overtake the second once it works again.
+	yieldDelay = 500 * time.Millisecond
+	// gapDelay is how long an archiver waits for the other to supply segments before it marks them as missing.
+	gapDelay = 2*standbyDelay + 4*time.Second
+	// idleTimeout is how long an uploader keeps its recording's root without a chunk.
+	idleTimeout = time.Minute
+	// requestTimeout bounds the requests for one chunk.
+	requestTimeout = 15 * time.Second
+	// maxUploadCount bounds the chunks in memory. At 200 ms each, it serves 900 channels.
+	maxUploadCount = 64
+)
+
+var errCorruptChunk = errors.New("a file of the spool is unreadable")
+
+// uploader moves the chunks of one recording from the spool to the archive.
+type uploader struct {
+	*Archiver
+	id   archive.RecordingID
+	wake chan struct{}
+	// queue is sorted by sequence number, and guarded by Archiver.mutex.
+	queue []*spoolEntry
+
+	// recording is nil if it must be read. readAt is when it was last known to be current.
+	recording *archive.Recording
+	readAt    time.Time
+	// progressAt is when another archiver last proved to be working, or could not have been because the store failed.
+	progressAt time.Time
+	// isSubstitute reports that this archiver made the newest change.
+	isSubstitute bool
+}
+
+func (a *Archiver) enqueueChunk(entry *spoolEntry) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	u := a.uploaders[entry.id]
+	if u == nil {
+		u = &uploader{Archiver: a, id: entry.id, wake: make(chan struct{}, 1)}
+		a.uploaders[entry.id] = u
+		a.tasks.Go(func() { u.run(a.ctx) })
+	}
+	index, _ := slices.BinarySearchFunc(u.queue, entry, func(a, b *spoolEntry) int { return cmp.Compare(a.segments[0].Sequence, b.segments[0].Sequence) })
+	u.queue = slices.Insert(u.queue, index, entry)
+	signal(u.wake)
+}
+
+func (a *Archiver) isSpooled(id archive.RecordingID, expected archive.Descriptor) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.uploaders[id] != nil && slices.ContainsFunc(a.uploaders[id].queue, func(entry *spoolEntry) bool {
+		return slices.ContainsFunc(entry.segments, func(spooled archive.Descriptor) bool {
+			return spooled.Sequence == expected.Sequence && spooled.RecordCount >= expected.RecordCount && !spooled.IsMediaLost
+		})
+	})
+}
+
+// findOldestChunkTime returns when the oldest chunk was spooled, or the present time.
+func (a *Archiver) findOldestChunkTime() time.Time {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	oldest := time.Now()
+	for _, u := range a.uploaders {
+		if len(u.queue) > 0 && u.queue[0].createdAt.Before(oldest) {
+			oldest = u.queue[0].createdAt
+		}
+	}
+	return oldest
+}
+
+// peekOrClose returns the first chunk, or nil. An uploader that has been idle for long enough is closed.
+func (u *uploader) peekOrClose() (first *spoolEntry, hasEnd, isClosed bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if len(u.queue) > 0 {
+		segments := u.queue[len(u.queue)-1].segments
+		return u.queue[0], segments[len(segments)-1].IsEnd, false
+	}
+	if isClosed = time.Since(u.readAt) >= idleTimeout; isClosed {
+		delete(u.uploaders, u.id)
+	}
+	return nil, false, isClosed
+}
+
+func (u *uploader) run(ctx context.Context) {
+	delays := &backoff.ExponentialBackOff{InitialInterval: 200 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 3 * time.Second}
+	for ctx.Err() == nil {
+		first, hasEnd, isClosed := u.peekOrClose()
+		if isClosed {
+			return
+		}
+		dueTime, err := u.readAt.Add(idleTimeout), error(nil)
+		if first != nil {
+			dueTime, err = u.advance(ctx, first, hasEnd)
+		}
+		if err != nil && ctx.Err() == nil {
+			u.recording, u.progressAt = nil, time.Now()
+			u.metrics.errorCount.Inc()
+			u.warn("an upload will be retried", "recording", u.id.String(), "error", err)
+			wait.Sleep(ctx, delays.NextBackOff())
+			continue
+		}
+		if first != nil && dueTime.IsZero() {
+			continue
+		}
+		delays.Reset()
+		// A change of the assignment or a drain can make the chunk due earlier.
+		select {
+		case <-ctx.Done():
+		case <-u.wake:
+		case <-time.After(min(time.Until(dueTime), 2*finalStandbyDelay)):
+		}
+	}
+}
+
+// advance takes the next step for the first chunk, or returns the time at which one is due.
+func (u *uploader) advance(ctx context.Context, entry *spoolEntry, hasEnd bool) (dueTime time.Time, err error) {
+	if u.recording == nil {
+		return time.Time{}, u.readRecording(ctx)
+	}
+	needed, err := u.findNeededSegment(ctx, entry)
+	if err != nil {
+		return time.Time{}, err
+	} else if needed == nil {
+		u.removeChunk(ctx, entry)
+		return time.Time{}, nil
+	}
+	var delay time.Duration
+	switch {
+	case u.recording.WouldMarkGap(*needed):
+		delay = gapDelay
+	case needed.Sequence < u.recording.GetEndSequence() || u.isPrimary(u.id.ChannelID):
+	case u.isSubstitute:
+		if dueTime = entry.createdAt.Add(yieldDelay); time.Now().Before(dueTime) {
+			return dueTime, nil
+		}
+	case hasEnd || u.isDraining.Load():
+		delay = finalStandbyDelay
+	default:
+		delay = standbyDelay
+	}
+	if dueTime = slices.MaxFunc([]time.Time{entry.createdAt, u.progressAt}, time.Time.Compare).Add(delay); delay == 0 || !u.readAt.Before(dueTime) {
+		return time.Time{}, u.uploadChunk(ctx, entry)
+	}
+	if time.Now().Before(dueTime) && time.Since(u.readAt) < 2*standbyDelay {
+		return dueTime, nil
+	}
+	return time.Time{}, u.readRecording(ctx)
+}
+
+func (u *uploader) findNeededSegment(ctx context.Context, entry *spoolEntry) (*archive.Descriptor, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for index, segment := range entry.segments {
+		if isNeeded, err := u.recording.NeedsSegment(ctx, segment); isNeeded || err != nil {
+			return &entry.segments[index], err
+		}
+	}
+	return nil, nil
+}
+
+func (u *uploader) readRecording(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	startedAt := time.Now()
+	recording, err := u.Archive.ReadOrCreateRecording(ctx, u.id)
+	if err != nil {
+		return err
+	}
+	if u.recording != nil && recording.GetEndSequence() > u.recording.GetEndSequence() {
+		u.progressAt, u.isSubstitute = startedAt, false
+	}
+	u.recording, u.readAt = recording, startedAt
+	return nil
+}
+
+func (u *uploader) uploadChunk(ctx context.Context, entry *spoolEntry) error {
+	if err := u.uploadSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer u.uploadSlots.Release(1)
+	buffer, _ := u.buffers.Get().(*[]byte)
+	if buffer == nil || len(*buffer) < entry.size {
+		buffer = new(make([]byte, entry.size+entry.size/8))
+	}
+	err := u.appendChunk(ctx, entry, (*buffer)[:entry.size])
+	if err == nil { // An HTTP transport can still be reading the body of a failed request.
+		u.buffers.Put(buffer)
+	}
+	if errors.Is(err, errCorruptChunk) {
+		u.reportCorruption(err)
+	} else if err != nil {
+		return err
+	}
+	u.removeChunk(ctx, entry)
+	return nil
+}
+
+func (u *uploader) appendChunk(ctx context.Context, entry *spoolEntry, buffer []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if !u.isStoreChecked.Load() {
+		if err := u.Archive.CheckStore(ctx); err != nil {
+			return err
+		}
+		u.isStoreChecked.Store(true)
+	}
+	read, err := u.spool.readChunk(ctx, entry, buffer)
+	if errors.Is(err, codec.ErrMalformed) || errors.Is(err, archive.ErrNotFound) {
+		return fmt.Errorf("%w: %w", errCorruptChunk, err)
+	} else if err != nil {
+		return err
+	}
+	missingCount := u.recording.MissingSegmentCount
+	if u.recording, u.isSubstitute, err = u.recording.Append(ctx, read.Batch); err != nil {
+		return err
+	}
+	if u.readAt = time.Now(); !u.isSubstitute {
+		u.progressAt = u.readAt
+		return nil
+	}
+	u.metrics.uploadedSize.Add(float64(entry.size))
+	if count := u.recording.MissingSegmentCount - missingCount; count > 0 {
+		u.metrics.missingSegmentCount.Add(float64(count))
+		u.warn("a recording has a gap", "channel", u.recording.ChannelName, "recording", u.id.String(), "segment_count", count)
+	}
+	return nil
+}
+
+func (u *uploader) removeChunk(ctx context.Context, entry *spoolEntry) {
+	if err := u.spool.removeChunk(ctx, entry); err != nil {
+		u.warn("a file of the spool was not deleted", "error", err)
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.queue = slices.DeleteFunc(u.queue, func(other *spoolEntry) bool { return other == entry })
+}

@@ -1,0 +1,190 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/media"
+)
+
+const (
+	defaultBroadcastLimit, maxListLimit = 100, 1000
+	// archiveTimeout bounds a request that reads or writes the archive.
+	archiveTimeout = 20 * time.Second
+)
+
+var errNoArchive = newError(http.StatusConflict, "recording is off: this control node has no --archive-url")
+
+// withArchive gives a handler a deadline, and refuses its requests without an archive.
+func withArchive[Request, Response any](a *API, handle func(*http.Request, Request) (Response, error)) func(*http.Request, Request) (Response, error) {
+	return func(request *http.Request, body Request) (response Response, err error) {
+		if a.Archive == nil {
+			return response, errNoArchive
+		}
+		ctx, cancel := context.WithTimeout(request.Context(), archiveTimeout)
+		defer cancel()
+		return handle(request.WithContext(ctx), body)
+	}
+}
+
+// parseLimit also refuses any parameter but limit, after and otherNames.
+func parseLimit(query url.Values, defaultLimit int, otherNames ...string) (int, error) {
+	names := append([]string{"after", "limit"}, otherNames...)
+	for name := range query {
+		if !slices.Contains(names, name) {
+			return 0, newError(http.StatusBadRequest, "query parameter %.40q is unknown, expected %s", name, strings.Join(names, ", "))
+		}
+	}
+	if !query.Has("limit") {
+		return defaultLimit, nil
+	}
+	limit, err := strconv.Atoi(query.Get("limit"))
+	if err != nil || limit < 1 || limit > maxListLimit {
+		return 0, newError(http.StatusBadRequest, "limit is %.40q, expected 1 to %d", query.Get("limit"), maxListLimit)
+	}
+	return limit, nil
+}
+
+func newUnknownBroadcastError(channelName, broadcastID string) error {
+	return newError(http.StatusNotFound, "channel %q has no broadcast with the ID %.40q", channelName, broadcastID)
+}
+
+func (a *API) readRecording(ctx context.Context, channel channelEntry, broadcastID string) (*archive.Recording, error) {
+	id, err := strconv.ParseUint(broadcastID, 16, 64)
+	if err != nil {
+		return nil, newUnknownBroadcastError(channel.Key, broadcastID)
+	}
+	recording, err := a.Archive.ReadRecording(ctx, archive.RecordingID{ChannelID: channel.Value.ID, BroadcastID: media.TimelineID(id)})
+	if errors.Is(err, archive.ErrNotFound) {
+		return nil, newUnknownBroadcastError(channel.Key, broadcastID)
+	}
+	return recording, err
+}
+
+// findRecording reads the recording that the request's path names.
+func (a *API) findRecording(request *http.Request) (*archive.Recording, error) {
+	channel, err := a.findChannel(request)
+	if err != nil {
+		return nil, err
+	}
+	recording, err := a.readRecording(request.Context(), channel, request.PathValue("id"))
+	if err == nil && recording.IsDeleted {
+		return nil, newUnknownBroadcastError(channel.Key, request.PathValue("id"))
+	}
+	return recording, err
+}
+
+func (a *API) listBroadcasts(request *http.Request, _ noBody) (list admin.BroadcastList, err error) {
+	ctx, query := request.Context(), request.URL.Query()
+	limit, err := parseLimit(query, defaultBroadcastLimit)
+	if err != nil {
+		return list, err
+	}
+	channel, err := a.findChannel(request)
+	if err != nil {
+		return list, err
+	}
+	var after *archive.Recording
+	if query.Get("after") != "" {
+		if after, err = a.readRecording(ctx, channel, query.Get("after")); err != nil {
+			return list, err
+		}
+	}
+	list.Broadcasts = []admin.Broadcast{}
+	for recording, err := range a.Archive.ListRecordings(ctx, channel.Value.ID, after) {
+		if err != nil {
+			return list, err
+		}
+		if recording.IsDeleted {
+			continue
+		} else if len(list.Broadcasts) == limit {
+			list.NextAfter = list.Broadcasts[limit-1].ID
+			break
+		}
+		broadcast, err := describeRecording(ctx, recording)
+		if err != nil {
+			return list, err
+		}
+		list.Broadcasts = append(list.Broadcasts, broadcast)
+	}
+	return list, nil
+}
+
+func (a *API) getBroadcast(request *http.Request, _ noBody) (admin.Broadcast, error) {
+	recording, err := a.findRecording(request)
+	if err != nil {
+		return admin.Broadcast{}, err
+	}
+	return describeRecording(request.Context(), recording)
+}
+
+func (a *API) updateBroadcast(request *http.Request, patch admin.BroadcastPatch) (admin.Broadcast, error) {
+	if patch.IsHeld == nil {
+		return admin.Broadcast{}, newError(http.StatusBadRequest, "held is missing, expected true or false")
+	}
+	recording, err := a.findRecording(request)
+	if err == nil {
+		recording, err = recording.SetHold(request.Context(), *patch.IsHeld)
+	}
+	if err != nil {
+		return admin.Broadcast{}, convertRefusal(err)
+	}
+	return describeRecording(request.Context(), recording)
+}
+
+func (a *API) deleteBroadcast(request *http.Request, _ noBody) (noBody, error) {
+	recording, err := a.findRecording(request)
+	if err == nil {
+		err = recording.Delete(request.Context())
+	}
+	return noBody{}, convertRefusal(err)
+}
+
+func convertRefusal(err error) error {
+	if errors.Is(err, archive.ErrHeld) || errors.Is(err, archive.ErrOpen) || errors.Is(err, archive.ErrExpired) {
+		return newError(http.StatusConflict, "%v", err)
+	}
+	return err
+}
+
+func describeRecording(ctx context.Context, recording *archive.Recording) (admin.Broadcast, error) {
+	broadcast := admin.Broadcast{
+		ID: recording.ID.BroadcastID.String(), StartDate: recording.StartDate, Cues: []admin.Cue{}, Rungs: []string{},
+		Usage:               describeUsage(recording.SumUsage()),
+		MissingSegmentCount: recording.MissingSegmentCount, IsHeld: recording.IsHeld, IsExpired: recording.IsExpired,
+	}
+	if recording.IsEnded {
+		broadcast.EndDate, broadcast.EndReason = &recording.EndDate, &recording.EndReason
+	}
+	for _, rung := range recording.Ladder {
+		broadcast.Rungs = append(broadcast.Rungs, rung.Name)
+	}
+	cues, err := recording.ListCues(ctx)
+	for _, cue := range cues {
+		broadcast.Cues = append(broadcast.Cues, describeCue(cue))
+	}
+	return broadcast, err
+}
+
+func describeUsage(usage archive.Usage) admin.Usage {
+	toSeconds := func(duration time.Duration) float64 {
+		return float64(duration.Round(time.Millisecond).Milliseconds()) / 1000
+	}
+	described := admin.Usage{
+		BroadcastSeconds: toSeconds(usage.Duration), ViewerSeconds: math.Round(usage.ViewerSeconds*1000) / 1000, PeakViewerCount: usage.PeakViewerCount,
+		TranscodedSeconds: toSeconds(usage.TranscodedTime),
+	}
+	if usage.ReportedViewerSeconds > 0 {
+		described.DealReach = new(usage.OnTimeViewerSeconds / usage.ReportedViewerSeconds)
+	}
+	return described
+}

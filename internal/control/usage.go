@@ -1,0 +1,121 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/control/admin"
+)
+
+// usageQuery selects a range of dates, of which a zero one is no limit, and how it is divided.
+type usageQuery struct {
+	startDate, endDate time.Time
+	// findPeriodStart returns the start of the period that has a date. It is nil if the range is not divided.
+	findPeriodStart func(time.Time) time.Time
+}
+
+var periods = map[string]func(time.Time) time.Time{
+	"hour":  func(date time.Time) time.Time { return date.Truncate(time.Hour) },
+	"day":   func(date time.Time) time.Time { return date.Truncate(24 * time.Hour) },
+	"month": func(date time.Time) time.Time { return time.Date(date.Year(), date.Month(), 1, 0, 0, 0, 0, time.UTC) },
+}
+
+func parseUsageQuery(values url.Values) (query usageQuery, err error) {
+	if query.startDate, err = parseDateParameter(values, "start_date"); err != nil {
+		return query, err
+	}
+	if query.endDate, err = parseDateParameter(values, "end_date"); err != nil {
+		return query, err
+	}
+	if !query.endDate.IsZero() && !query.startDate.Before(query.endDate) {
+		return query, newError(http.StatusBadRequest, "end_date is %q, expected a date after start_date", values.Get("end_date"))
+	}
+	if query.findPeriodStart = periods[values.Get("period")]; query.findPeriodStart == nil && values.Get("period") != "" {
+		return query, newError(http.StatusBadRequest, "period is %.40q, expected hour, day or month", values.Get("period"))
+	}
+	return query, nil
+}
+
+func parseDateParameter(values url.Values, name string) (time.Time, error) {
+	text := strings.ReplaceAll(values.Get(name), " ", "+") // That is how an offset's "+" arrives if the client has not escaped it.
+	if text == "" {
+		return time.Time{}, nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateOnly} {
+		if date, err := time.Parse(layout, text); err == nil && date.Unix() >= 0 {
+			return date.UTC(), nil
+		}
+	}
+	return time.Time{}, newError(http.StatusBadRequest, "%s is %.40q, expected a date such as 2027-01-07 or 2027-01-07T18:00:00Z", name, values.Get(name))
+}
+
+func (a *API) listUsage(request *http.Request, _ noBody) (list admin.UsageList, err error) {
+	values := request.URL.Query()
+	limit, err := parseLimit(values, maxListLimit, "channel", "start_date", "end_date", "period")
+	if err != nil {
+		return list, err
+	}
+	query, err := parseUsageQuery(values)
+	if err != nil {
+		return list, err
+	}
+	sumChannel := func(ctx context.Context, channelID uint64) ([]admin.ChannelUsage, error) {
+		return a.sumUsage(ctx, channelID, query)
+	}
+	if values.Get("channel") == "" {
+		list.Usage, list.NextAfter, err = readChannelPage(request.Context(), a.Archive, values.Get("after"), limit, sumChannel)
+		return list, err
+	}
+	request.SetPathValue("name", values.Get("channel"))
+	channel, err := a.findChannel(request)
+	if err == nil {
+		list.Usage, err = sumChannel(request.Context(), channel.Value.ID)
+	}
+	return list, err
+}
+
+// sumUsage returns a row for each period in which the channel has broadcast, in ascending order.
+func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery) ([]admin.ChannelUsage, error) {
+	recordings := a.Archive.ListRecordings(ctx, channelID, nil)
+	if !query.endDate.IsZero() {
+		recordings = a.Archive.ListRecordingsBefore(ctx, channelID, query.endDate)
+	}
+	sums, channelName := map[time.Time]archive.Usage{}, ""
+	for recording, err := range recordings {
+		if err != nil {
+			return nil, err
+		}
+		if !recording.EndDate.After(query.startDate) { // A channel's broadcasts follow each other, so the remaining ones end earlier still.
+			break
+		}
+		if channelName == "" {
+			channelName = recording.ChannelName
+		}
+		query.addRecording(sums, recording)
+	}
+	rows := []admin.ChannelUsage{}
+	for _, date := range slices.SortedFunc(maps.Keys(sums), time.Time.Compare) {
+		rows = append(rows, admin.ChannelUsage{ChannelName: channelName, ChannelID: channelID, PeriodStartDate: date, Usage: describeUsage(sums[date])})
+	}
+	return rows, nil
+}
+
+// addRecording adds to sums, whose keys are the starts of periods.
+func (q usageQuery) addRecording(sums map[time.Time]archive.Usage, recording *archive.Recording) {
+	for _, hour := range recording.HourlyUsage {
+		usage, periodStart := recording.SelectUsage(hour, q.startDate, q.endDate), time.Time{}
+		if q.findPeriodStart != nil {
+			periodStart = q.findPeriodStart(hour.StartDate)
+		}
+		if usage.Duration > 0 {
+			usage.Add(sums[periodStart])
+			sums[periodStart] = usage
+		}
+	}
+}
