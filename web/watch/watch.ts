@@ -83,7 +83,8 @@ function fitPicture(): void {
 
 /** Runs for each presented frame, so that a deal opens on the frame of its cue. */
 function handleFrame(): void {
-  renderDeals(player.getCues(), player.getPastCues());
+  // This still precedes the frame's display, and follows the callbacks by which the player learns of the frame.
+  requestAnimationFrame(() => renderDeals(player.getCues(), player.getPastCues()));
   video.requestVideoFrameCallback?.(handleFrame);
 }
 

@@ -84,6 +84,9 @@ func (s *Service) selectClipRange(ctx context.Context, recording *archive.Record
 		return nil, segmentRange{}, err
 	}
 	selected, err := findRange(ctx, recording, startDate, endDate)
+	if err == nil && endDate.IsZero() {
+		selected.endNumber, err = trimFinalGaps(ctx, recording, selected.firstNumber, selected.endNumber)
+	}
 	if err != nil {
 		return nil, segmentRange{}, err
 	}

@@ -79,6 +79,9 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 	key := playlistKey{getStateKey(recording), listed, rung.Name, request.isInBand, request.AcceptsGzip}
 	return s.loadResponse(ctx, key, func(ctx context.Context) ([]httpserver.Field, []byte, error) {
 		cues, err := s.listCues(ctx, recording)
+		if err == nil && listed.isFinal {
+			listed.endNumber, err = trimFinalGaps(ctx, recording, listed.firstNumber, listed.endNumber)
+		}
 		if err != nil {
 			return nil, nil, err
 		}

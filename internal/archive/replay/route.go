@@ -78,7 +78,10 @@ func (s *Service) buildRoute(ctx context.Context, original frontend.ReplayReques
 		baseURLs[index] += request.id.BroadcastID.String() + "/"
 	}
 	if request.kind == kindMultivariant {
-		request.isInBand = request.isInBand || strings.HasPrefix(request.UserAgent, ffmpegUserAgent) || strings.HasPrefix(request.UserAgent, mpvUserAgent)
+		// ffmpeg keeps the first init section of a playlist. It loads every listed playlist, and never moves to a backup.
+		if strings.HasPrefix(request.UserAgent, ffmpegUserAgent) || strings.HasPrefix(request.UserAgent, mpvUserAgent) {
+			request.isInBand, baseURLs = true, baseURLs[:1]
+		}
 		return s.buildMultivariant(ctx, recording, request, baseURLs)
 	}
 	// The name is one of fixedNames, and the query is escaped.

@@ -88,6 +88,17 @@ func findKeyframeSegment(ctx context.Context, recording *archive.Recording, numb
 	return number, nil
 }
 
+// trimFinalGaps returns the end of a range without the host's last absence, unless it has nothing else. Players never
+// report the end of a playlist that ends in gaps. The mark of media that the recording lacks stays.
+func trimFinalGaps(ctx context.Context, recording *archive.Recording, firstNumber, endNumber uint64) (uint64, error) {
+	for number := endNumber; number > firstNumber; number-- {
+		if segment, err := recording.FindSegment(ctx, number-1); err != nil || segment.IsMissing || hasMedia(segment) {
+			return number, err
+		}
+	}
+	return endNumber, nil
+}
+
 func isAccessPoint(segment *archive.Segment) bool {
 	for _, extent := range segment.Extents {
 		if extent.Size > 0 && !extent.IsIndependent {

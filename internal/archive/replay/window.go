@@ -101,9 +101,13 @@ func (s *Service) loadOverview(ctx context.Context, recording *archive.Recording
 		if err != nil {
 			return nil, nil, err
 		}
-		document := overview{first.Date.UnixMilli(), recording.EndDate.UnixMilli(), recording.IsEnded, []marker{}}
+		endDate, err := findPlayableEnd(ctx, recording)
+		if err != nil {
+			return nil, nil, err
+		}
+		document := overview{first.Date.UnixMilli(), endDate.UnixMilli(), recording.IsEnded, []marker{}}
 		for _, cue := range cues {
-			if cue.Revision <= 1 && cue.StartDate.UnixMilli() >= document.StartDate && cue.StartDate.Before(recording.EndDate) {
+			if cue.Revision <= 1 && cue.StartDate.UnixMilli() >= document.StartDate && cue.StartDate.Before(endDate) {
 				title := cue.ID
 				if index := slices.IndexFunc(cue.Attributes, func(attribute media.CueAttribute) bool { return attribute.Name == "TITLE" }); index >= 0 {
 					title = cue.Attributes[index].Value
@@ -113,6 +117,21 @@ func (s *Service) loadOverview(ctx context.Context, recording *archive.Recording
 		}
 		return encodeDocument(document, recording.IsEnded, request.AcceptsGzip)
 	})
+}
+
+func findPlayableEnd(ctx context.Context, recording *archive.Recording) (time.Time, error) {
+	if !recording.IsEnded {
+		return recording.EndDate, nil
+	}
+	endNumber, err := trimFinalGaps(ctx, recording, recording.FirstNumber, recording.GetEndNumber())
+	if err != nil {
+		return time.Time{}, err
+	}
+	last, err := recording.FindSegment(ctx, endNumber-1)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return last.GetEndDate(), nil
 }
 
 // findWindowStart returns the number of a window's first segment, which is the end of the recording for a later date.

@@ -1,9 +1,9 @@
 // Plays a recording through Media Source Extensions. A seek appends behind the buffer, so the picture stays until the new one is ready.
 
-import { readTiming } from "../boxes.js";
+import { readCompositionOffset, readTiming } from "../boxes.js";
 import { MediaBuffer } from "../media-buffer.js";
 import { ignoresRotation, Rotator } from "../rotator.js";
-import { sleep } from "./recording.js";
+import { sleep, type RecordedRung } from "./recording.js";
 import { Replay, type Step } from "./replay.js";
 import { createPartSplitter, selectRung } from "./selection.js";
 
@@ -13,6 +13,11 @@ const bufferPollIntervalMs = 100;
 const stallMarginSeconds = 0.5;
 /** The weight of a faster download in the throughput. A slower one replaces it. */
 const increaseWeight = 0.5;
+/** A browser reports no frames of a hidden element, so an older report says nothing about a picture that moves. */
+const maxFrameAgeMs = 250;
+/** Dates are truncated to milliseconds, and a seek to the exact start of a frame can show the previous one. */
+const roundingSeconds = 0.002;
+const rememberedSegmentCount = 60;
 
 export class SourceReplay extends Replay {
   readonly progressTimeoutMs = 5000;
@@ -29,19 +34,27 @@ export class SourceReplay extends Replay {
   #newest = { number: -1, partCount: 0 };
   /** The element's time for targetDate, once the part with that date has been added. */
   #targetTime?: number;
+  /** The element's time at which each recent segment's first picture is displayed. */
+  #starts: { time: number; date: number; rung: RecordedRung }[] = [];
+  #presentedFrame?: { mediaTime: number; time: number };
 
   /** signal ends the observation of video. */
   constructor(video: HTMLVideoElement, signal: AbortSignal) {
     super(video);
     this.#buffer = new MediaBuffer(video, {
-      handleNewSource: () => this.#holdPicture(), handleReplacement: () => {}, handleUpdate: () => this.update(),
+      handleNewSource: () => this.#handleNewSource(), handleReplacement: () => {}, handleUpdate: () => this.update(),
     }, ignoresRotation ? new Rotator(video, signal) : undefined);
+    const observeNextFrame = () => video.requestVideoFrameCallback?.((_, { mediaTime }) => {
+      this.#presentedFrame = { mediaTime, time: performance.now() };
+      if (!signal.aborted) observeNextFrame();
+    });
+    observeNextFrame();
   }
 
   override clear(): void {
     super.clear();
     this.#buffer.clear();
-    this.#end.time = 0;
+    [this.#end.time, this.#starts] = [0, []];
   }
 
   update(): number {
@@ -61,7 +74,7 @@ export class SourceReplay extends Replay {
 
   protected getPicture() {
     const { video } = this;
-    const [frame, isSeeking] = [this.#buffer.findDisplayedFrame(), this.targetDate !== undefined];
+    const [frame, isSeeking] = [this.#findDisplayedFrame(), this.targetDate !== undefined];
     const isDrained = isSeeking ? this.#targetTime === undefined : this.#measureBuffer() < stallMarginSeconds && video.readyState < video.HAVE_FUTURE_DATA;
     return {
       hasEnded: this.isExhausted && isDrained, hasMedia: !isSeeking && this.#measureBuffer() > 2 * stallMarginSeconds,
@@ -79,6 +92,20 @@ export class SourceReplay extends Replay {
       while (this.targetDate === undefined && this.#measureBuffer() > maxBufferSeconds) await sleep(bufferPollIntervalMs, signal);
       await this.#downloadSegment(step, signal);
     }
+  }
+
+  #handleNewSource(): void {
+    [this.#starts, this.#presentedFrame] = [[], undefined];
+    this.#holdPicture();
+  }
+
+  #findDisplayedFrame(): { date: number; rung: RecordedRung } | undefined {
+    const [{ currentTime, seeking, readyState, HAVE_CURRENT_DATA }, frame] = [this.video, this.#presentedFrame];
+    if (!frame && (this.targetDate !== undefined || readyState < HAVE_CURRENT_DATA)) return undefined;
+    const isFrameCurrent = frame && (seeking || Math.min(performance.now() - frame.time, 1000 * Math.abs(currentTime - frame.mediaTime)) < maxFrameAgeMs);
+    const time = (isFrameCurrent ? frame.mediaTime : currentTime) + roundingSeconds;
+    const start = this.#starts.findLast((start) => start.time <= time);
+    return start && { date: Math.floor(start.date + 1000 * (time - start.time)), rung: start.rung };
   }
 
   #holdPicture(): void {
@@ -111,9 +138,12 @@ export class SourceReplay extends Replay {
       if (++partIndex <= this.#newest.partCount) return;
       this.#newest.partCount = partIndex;
       this.#buffer.addPart(rung, part, data);
-      const { time, endTime, displayTime } = this.#buffer.findPart(part)!;
+      const { time, endTime } = this.#buffer.findPart(part)!;
+      if (partIndex === 1 || this.#starts.length === 0) this.#starts = [...this.#starts.slice(-rememberedSegmentCount), { time: time + readCompositionOffset(data), date: part.date, rung }];
       this.#end = { date: part.date + part.durationMs, time: endTime };
-      if (this.targetDate !== undefined && this.targetDate < this.#end.date) this.#targetTime ??= Math.max(time + (this.targetDate - part.date) / 1000, displayTime);
+      if (this.targetDate === undefined || this.targetDate >= this.#end.date) return;
+      const start = this.#starts.at(-1)!;
+      this.#targetTime ??= start.time + Math.max(this.targetDate - start.date, 0) / 1000 + roundingSeconds;
     }));
     // A segment from the browser's cache looks like a fast link, so one download raises the estimate by a bounded factor.
     const throughput = Math.min((8000 * size) / (performance.now() - startTime), 8 * (this.#throughput || rung.bitrate));

@@ -1,0 +1,112 @@
+//go:build e2e
+
+package replay
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/e2e/harness"
+	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/node/launcher"
+)
+
+func runScript(t *testing.T, page browser.Page, script string) {
+	t.Helper()
+	require.NoError(t, page.Evaluate(t.Context(), script, nil))
+}
+
+// sendMouseEvent acts at a fraction of an element's width.
+func sendMouseEvent(t *testing.T, page *browser.Browser, eventType, elementID string, fraction float64, buttons int) {
+	point := harness.EvaluateScript[[2]float64](t, page, fmt.Sprintf(`{
+		const box = document.getElementById(%q).getBoundingClientRect();
+		[box.left + 8 + %v * (box.width - 16), box.top + box.height / 2]
+	}`, elementID, fraction))
+	button := map[bool]string{true: "none", false: "left"}[eventType == "mouseMoved" && buttons == 0]
+	require.NoError(t, page.Call(t.Context(), "Input.dispatchMouseEvent",
+		map[string]any{"type": eventType, "x": point[0], "y": point[1], "button": button, "buttons": buttons, "clickCount": 1}, nil))
+}
+
+func clickAt(t *testing.T, page *browser.Browser, elementID string, fraction float64) {
+	sendMouseEvent(t, page, "mousePressed", elementID, fraction, 1)
+	sendMouseEvent(t, page, "mouseReleased", elementID, fraction, 0)
+}
+
+func pressKey(t *testing.T, page *browser.Browser, key string) {
+	for _, eventType := range []string{"keyDown", "keyUp"} {
+		require.NoError(t, page.Call(t.Context(), "Input.dispatchKeyEvent", map[string]any{"type": eventType, "key": key}, nil))
+	}
+}
+
+// waitForSeek waits until the page presents frames after a seek, and returns the index of the first.
+func waitForSeek(t *testing.T, page browser.Page, startSeek func()) int {
+	t.Helper()
+	runScript(t, page, `globalThis.sought = undefined; video.addEventListener("seeked", () => (globalThis.sought = readIndex()), { once: true })`)
+	startSeek()
+	harness.WaitForScript(t, page, `globalThis.sought !== undefined && playback.state === "replay"`)
+	return harness.EvaluateScript[int](t, page, "sought")
+}
+
+func TestWatchPageReplaysAnEndedShow(t *testing.T) {
+	t.Parallel()
+	s := startShow(t, launcher.Config{})
+	expected := s.writeVariedShow()
+	page := harness.OpenPage(t, s.cluster.PlaybackURL+"/watch/shop")
+	require.NoError(t, page.SetViewport(t.Context(), 390, 844))
+	harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility()`)
+	harness.CheckLayouts(t, page, "offer")
+	runScript(t, page, observeFramesScript)
+	runScript(t, page, `globalThis.describeFrame = () => [...deals.children].map((deal) => [...deal.children].map((part) => part.textContent).join("|")).join() +
+		(playback.getCues().length || deals.querySelector("[role=timer]") ? " on offer" : "")`)
+	clickAt(t, page, "replay-button", 0.5)
+	harness.WaitForText(t, page, "state", "REPLAY")
+	harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility()`)
+	checkShownIndexes(t, page, expected)
+
+	describeDeals := func(index int) string {
+		switch seconds := float64(index) / frameRate; {
+		case seconds < 1.5:
+			return ""
+		case seconds < 2.5:
+			return "Linen <b>shirt|Was $1|Past deal"
+		case seconds < 8:
+			return "Linen <b>shirt|Was $2|Past deal"
+		case seconds < 12:
+			return "Linen <b>shirt|Was $2|Past deal, sold out"
+		case seconds < 14:
+			return "Linen <b>scarf|Was $1|Past deal"
+		}
+		return "Linen <b>scarf|Was $1|Past deal, sold out"
+	}
+	type shownFrame struct {
+		Index int
+		Text  string
+	}
+	for _, frame := range harness.EvaluateScript[[]shownFrame](t, page, "shown") {
+		assert.Equal(t, describeDeals(frame.Index), frame.Text, "frame %d", frame.Index)
+	}
+
+	for _, seconds := range []float64{8.5, 2.6, 12.4, 0.2} {
+		index := waitForSeek(t, page, func() { runScript(t, page, fmt.Sprintf("playback.seek(%q)", s.formatDate(seconds))) })
+		assert.InDelta(t, seconds*frameRate, index, 0.5, "the first frame after seek(%v s)", seconds)
+	}
+	assert.InDelta(t, 7*frameRate, waitForSeek(t, page, func() { runScript(t, page, fmt.Sprintf("playback.seek(%d)", s.getDate(5).UnixMilli())) }), 1, "a seek into a gap")
+
+	assert.Equal(t, 2, harness.EvaluateScript[int](t, page, "markers.children.length"))
+	clickAt(t, page, "pause-button", 0.5)
+	harness.WaitForText(t, page, "state", "PAUSED")
+	require.NoError(t, page.SetViewport(t.Context(), 390, 844))
+	sendMouseEvent(t, page, "mouseMoved", "seek-bar", 12.2/15, 0)
+	harness.WaitForScript(t, page, `preview.innerText.includes("Linen <b>scarf") && preview.querySelector("img").checkVisibility()`)
+	harness.CheckLayouts(t, page, "replay")
+	assert.InDelta(t, 12*frameRate, waitForSeek(t, page, func() { clickAt(t, page, "seek-bar", 12.02/15) }), 1, "a click near a marker")
+	assert.Equal(t, 0, waitForSeek(t, page, func() { pressKey(t, page, "Home") }))
+	runScript(t, page, "playback.setPaused(true)")
+	nextDealIndex := map[bool]float64{true: 1.5 * frameRate, false: 12 * frameRate}[harness.EvaluateScript[bool](t, page, "readIndex() < 38")]
+	assert.InDelta(t, nextDealIndex, waitForSeek(t, page, func() { pressKey(t, page, "PageDown") }), 1)
+	clickAt(t, page, "live-button", 0.5)
+	harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility() && deals.innerText === ""`)
+}
