@@ -43,6 +43,7 @@ HISTORY is a directory that "vaselka bench", "vaselka record" or "vaselka encode
 	}
 	flags := command.Flags()
 	flags.DurationVar(&options.ClockTolerance, "clock-tolerance", checker.DefaultClockTolerance, "largest difference between the recording machines' clocks")
+	flags.IntVar(&options.CDNTierCount, "cdn-tiers", 1, "`number` of caches between the clients and the edges, on a CDN's URLs")
 	flags.DurationVar(&options.CacheLifetime, "cache-lifetime", 0, "time for which a proxy in front of the edges may reuse a playlist")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	return command

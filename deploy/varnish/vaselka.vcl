@@ -2,7 +2,8 @@ vcl 4.1;
 
 import std;
 
-# Varnish 7 in front of one Vaselka edge. Change the backend, and leave the rest. docs/playback.md explains the rules.
+# Varnish 7 in front of one Vaselka edge. Unlike an ordinary cache, it verifies playback tokens and keeps promise P3.
+# Change the backend and the secret, and leave the rest. docs/playback.md has the commands.
 
 backend edge {
     .host = "127.0.0.1:8440";
@@ -77,6 +78,7 @@ sub vcl_hash {
 }
 
 sub vcl_backend_fetch {
+    set bereq.http.Vaselka-CDN-Secret = "SECRET_OF_THE_EDGES_CDN_SECRET_FILE";
     if (bereq.url ~ "\.m3u8\?_HLS_msn=|/authorize$") {
         # The edge holds a request for up to 400 ms. The authorization and the playlist share the promised 600 ms.
         set bereq.first_byte_timeout = std.time(bereq.http.X-Arrival-Time, now) + 570ms - now;

@@ -4,15 +4,10 @@ package delivery
 
 import (
 	"bufio"
-	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
-	"regexp"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -99,45 +94,4 @@ func TestKnownIssueIsolatedEdgeRefusesMediaThatItHolds(t *testing.T) {
 	time.Sleep(2500 * time.Millisecond)
 	statusCode, _ = harness.FetchURL(t, segmentURL)
 	harness.ExpectKnownIssue(t, "HANG-130", harness.DescribeViolation(statusCode != http.StatusOK, "a listed segment got status %d", statusCode))
-}
-
-func TestKnownIssueFullEdgeBehindVarnishRefusesAPlayingViewer(t *testing.T) {
-	t.Parallel()
-	channelURL := startVarnish(t, startEdgeWithChannel(t, "--max-viewers=1")) + "/live/shop/"
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
-	hintPattern := regexp.MustCompile(`PRELOAD-HINT:TYPE=PART,URI="([^"]+)"`)
-	var isEvicted atomic.Bool
-	// playPart reports whether it has received the next part of rungName.
-	playPart := func(rungName string, isPlaying bool) bool {
-		fetchBody := func(name string) []byte {
-			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, channelURL+name, nil) // The URL is valid.
-			response, err := http.DefaultClient.Do(request)
-			if err != nil {
-				return nil
-			}
-			defer response.Body.Close()
-			if isPlaying && response.Header.Get("Vaselka-Reason") == "overloaded" {
-				isEvicted.Store(true)
-				cancel()
-			}
-			if body, err := io.ReadAll(response.Body); err == nil && response.StatusCode == http.StatusOK {
-				return body
-			}
-			return nil
-		}
-		hint := hintPattern.FindSubmatch(fetchBody(rungName + ".m3u8"))
-		return hint != nil && fetchBody(string(hint[1])) != nil
-	}
-	var viewers sync.WaitGroup
-	for index, rungName := range []string{"240p", "720p"} {
-		viewers.Go(func() {
-			time.Sleep(time.Duration(index) * time.Second)
-			for isPlaying := false; ctx.Err() == nil; time.Sleep(time.Duration(50-40*index) * time.Millisecond) {
-				isPlaying = playPart(rungName, isPlaying)
-			}
-		})
-	}
-	viewers.Wait()
-	harness.ExpectKnownIssue(t, "PROMISE-290", harness.DescribeViolation(isEvicted.Load(), "a viewer that had just received a part was refused"))
 }

@@ -72,6 +72,10 @@ func (s *session) openSharedStream(stream httpserver.Stream, request *httpserver
 	if path, _ := frontend.CutLongHoldPrefix(request.Path); !isValid || !strings.HasPrefix(path, hls.PathPrefix) {
 		return shared, unknownCDNPathResponse
 	}
+	// This project's players, which send attemptParameter, repeat a playlist's query by themselves.
+	if shared.needsVariables = shared.prefix.HasSignedQuery && !shared.hasAttempt; shared.needsVariables && request.AcceptsEncoding("gzip") {
+		shared.needsGzip, request.AcceptEncoding = true, ""
+	}
 	return shared, nil
 }
 

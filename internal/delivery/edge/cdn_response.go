@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"net/http"
@@ -42,7 +43,9 @@ type sharedStream struct {
 	hasReport, hasAttempt, hasValidator bool
 	// isReusable reports a playlist whose URL says how new it must be. Any other must be newer than its request.
 	isMedia, isReusable bool
-	source              httpserver.ResponseSource
+	// needsVariables makes a playlist pass on the signed query, after which needsGzip compresses it.
+	needsVariables, needsGzip bool
+	source                    httpserver.ResponseSource
 }
 
 // expiringSharedStream is a sharedStream whose source is an httpserver.ExpiringSource.
@@ -50,12 +53,12 @@ type expiringSharedStream struct{ *sharedStream }
 
 // sharedHeadKey holds everything that the head of a shared response depends on.
 type sharedHeadKey struct {
-	head                                    *httpserver.Head
-	status                                  int
-	cacheControl                            string
-	hasEntityTag, isMediaPlaylist, isClosed bool
-	reportInterval                          time.Duration
-	ceilingKbps                             int
+	head                                              *httpserver.Head
+	status                                            int
+	cacheControl                                      string
+	hasEntityTag, isMediaPlaylist, isClosed, addsGzip bool
+	reportInterval                                    time.Duration
+	ceilingKbps                                       int
 }
 
 func (s *sharedStream) classifyRequest(kind hls.ResourceKind, isBlocking bool) {
@@ -105,7 +108,13 @@ func (s *sharedStream) convertResponse(response *httpserver.Response) *httpserve
 		if s.isReusable && !s.hasReport {
 			key.cacheControl = shortLifetime
 		}
-		s.describePathway(&key)
+		if s.describePathway(&key); s.needsVariables {
+			body := hls.PassOnQueryParameters(string(bytes.Join(response.Body(), nil)), cdn.SignedQueryNames[:])
+			if key.addsGzip = s.needsGzip; s.needsGzip {
+				body = frontend.Compress(body)
+			}
+			return s.shard.useSharedHead(key).NewResponse(body)
+		}
 	case s.hasReport || !s.isMedia && !s.isReusable:
 	case status == http.StatusNotFound || status == http.StatusGone:
 		key.cacheControl = shortLifetime
@@ -155,10 +164,15 @@ func (s *shard) useSharedHead(key sharedHeadKey) *httpserver.Head {
 
 func (k sharedHeadKey) buildHead(edgeName string) *httpserver.Head {
 	fields := slices.DeleteFunc(slices.Clone(k.head.Fields()), func(field httpserver.Field) bool {
-		return field.Name == "Cache-Control" || field.Name == "CMSD-Dynamic" // That is the ceiling of one direct viewer.
+		// CMSD-Dynamic is the ceiling of one direct viewer. drainingResponse has no CORS field, which would make a page leave the whole CDN.
+		return field.Name == "Cache-Control" || field.Name == "CMSD-Dynamic" || field == frontend.AllowOriginField
 	})
+	fields = append(fields, frontend.AllowOriginField)
 	addField := func(name, value string) { fields = append(fields, httpserver.Field{Name: name, Value: value}) }
 	addField("Cache-Control", k.cacheControl)
+	if k.addsGzip {
+		fields = append(fields, frontend.GzipField)
+	}
 	if k.hasEntityTag {
 		addField("ETag", mediaEntityTag)
 	}

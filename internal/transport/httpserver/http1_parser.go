@@ -82,7 +82,7 @@ func parseHTTP1Head(text string, request *Request) (http1Head, *Response) {
 }
 
 func (h *http1Head) addField(name, value string, request *Request) {
-	var buffer [len("transfer-encoding")]byte
+	var buffer [32]byte // No name that is read is longer.
 	if len(name) > len(buffer) {
 		return
 	}

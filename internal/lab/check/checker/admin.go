@@ -84,7 +84,7 @@ func (c *checker) checkStillEnded(e *exchange) {
 func (c *checker) checkListedCues(e *exchange, playlist *m3u8.Playlist) {
 	channel := e.channel
 	// The playlist may lack what was committed after this.
-	confirmation := instant{e.source, e.SendTime.Add(-freshnessBound - c.options.CacheLifetime)}
+	confirmation := instant{e.source, e.SendTime.Add(-freshnessBound - c.getCacheLifetime(e))}
 	for _, listed := range playlist.DateRanges {
 		cueID, _, _ := strings.Cut(listed.ID, "#") // A later revision has a suffix.
 		if end, isEnded := channel.endedCues[cueID]; isEnded && listed.EndDate == "" && c.isKnownBefore(end, confirmation) {

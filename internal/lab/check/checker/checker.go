@@ -31,6 +31,8 @@ type Options struct {
 	ClockTolerance time.Duration
 	// CacheLifetime is how long a proxy between clients and edges may reuse a playlist.
 	CacheLifetime time.Duration
+	// CDNTierCount is the most caches between a client and an edge on a path below /cdn/. 0 means 1.
+	CDNTierCount int
 	// Summary, unless it is nil, replaces the one in the history.
 	Summary *history.Summary
 }
@@ -142,6 +144,9 @@ func (c *checker) handleResponse(source int, response *history.Response) {
 	resource, isKnown := parseResource(response.Path)
 	if !isKnown {
 		return
+	}
+	if resource.isOnCDN && response.Status == http.StatusNotFound && response.RetryAfter != "" {
+		response.Status = http.StatusServiceUnavailable // The retry-later that a cache can share.
 	}
 	e := &exchange{
 		Response: response, resource: resource, source: source,

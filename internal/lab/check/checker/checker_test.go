@@ -128,6 +128,18 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 			response := f.addResponse("240p.m3u8?_HLS_msn=100&_HLS_part=0", getPartTime(16))
 			response.Viewer, response.Text = 2, renderPlaylist(11)
 		}},
+		"old playlist on a CDN": {ruleStalePlaylist, func(f *fixture) {
+			response := f.addResponse("240p.m3u8?_HLS_msn=100&_HLS_part=0", getPartTime(19))
+			response.Viewer, response.Text, response.Path = 2, renderPlaylist(2), "/cdn/7"+response.Path
+		}},
+		"plain playlist that a CDN has reused": {rulePlaylistBackwards, func(f *fixture) {
+			response := f.addResponse("240p.m3u8", getPartTime(16))
+			response.Viewer, response.Text, response.Path = 2, renderPlaylist(14), "/cdn/7"+response.Path
+		}},
+		"404 on a CDN without Retry-After": {ruleUnclearRefusal, func(f *fixture) {
+			response := f.addBlockingResponse(http.StatusNotFound, millisecond)
+			response.Path = "/cdn/7" + response.Path
+		}},
 		"cacheable 503": {ruleUnclearRefusal, func(f *fixture) {
 			f.addBlockingResponse(http.StatusServiceUnavailable, millisecond).CacheControl = "max-age=1"
 		}},
@@ -208,6 +220,10 @@ func TestAllowedBehaviorIsNoViolation(t *testing.T) {
 		"placeholder that no media is listed with": func(f *fixture) { addPlaceholder(f, "240p", "no such line") },
 		"whole segment": func(f *fixture) {
 			f.addResponse(fixtureTimeline+"/240p/102.m4s", getPartTime(20)).Media = newMedia("240p", 10, 5)
+		},
+		"shared retry-later on a CDN": func(f *fixture) {
+			response := f.addBlockingResponse(http.StatusServiceUnavailable, time.Second)
+			response.Status, response.Path = http.StatusNotFound, "/cdn/7"+response.Path
 		},
 		"retry-later":            func(f *fixture) { f.addBlockingResponse(http.StatusServiceUnavailable, 550*millisecond) },
 		"clock within tolerance": func(f *fixture) { addPlainReload(f, 3, 11, getPartTime(12).Add(50*millisecond)) },

@@ -25,6 +25,10 @@ var (
 const (
 	answerDeadline = 600 * time.Millisecond
 	freshnessBound = 600 * time.Millisecond
+	// longAnswerDeadline allows as long for writing as answerDeadline does.
+	longAnswerDeadline = 3200 * time.Millisecond
+	// tierLifetime is max-age=1 in a cache that counts whole seconds of the wall clock, as nginx does.
+	tierLifetime = 2 * time.Second
 	// readBacklog is how long a client that runs again may take to reach one socket.
 	readBacklog = 20 * time.Millisecond
 	// delayRetention exceeds the longest request plus sweepInterval.
@@ -43,11 +47,30 @@ type loopKey struct{ source, loop int }
 
 func (e *exchange) arrivalTime() history.Time { return cmp.Or(e.ArrivalTime, e.EndTime) }
 
+func (e *exchange) getAnswerDeadline() time.Duration {
+	if e.isLongHold {
+		return longAnswerDeadline
+	}
+	return answerDeadline
+}
+
+// getCacheLifetime returns the age that caches may have added to a playlist. A CDN must not reuse a plain one.
+func (c *checker) getCacheLifetime(e *exchange) time.Duration {
+	if e.isOnCDN && e.isBlocking {
+		return max(c.options.CacheLifetime, time.Duration(max(c.options.CDNTierCount, 1))*tierLifetime)
+	}
+	return c.options.CacheLifetime
+}
+
 func (c *checker) checkBlockingAnswer(e *exchange) {
 	c.report.countCheck(P3)
-	if e.HasLinkDelay {
+	if e.isOnCDN && e.Status >= http.StatusInternalServerError {
+		c.report.RetryLaterCount++ // Its form may be the cache's own.
+		return
+	}
+	if e.HasLinkDelay || e.isOnCDN {
 		c.report.UntimedAnswerCount++
-	} else if c.report.TimedAnswerCount++; e.arrivalTime().Sub(e.SendTime) > answerDeadline {
+	} else if c.report.TimedAnswerCount++; e.arrivalTime().Sub(e.SendTime) > e.getAnswerDeadline() {
 		c.deadlines.lateAnswers = append(c.deadlines.lateAnswers, e)
 	}
 	switch e.Status {
@@ -99,7 +122,7 @@ func (c *checker) checkLateAnswers(limit history.Time) {
 			c.report.UnreachableAnswerCount++
 			return true
 		}
-		if elapsed, delay := e.arrivalTime().Sub(e.SendTime), c.sumObserverDelay(e); elapsed-delay > answerDeadline {
+		if elapsed, delay := e.arrivalTime().Sub(e.SendTime), c.sumObserverDelay(e); elapsed-delay > e.getAnswerDeadline() {
 			c.reportExchange(ruleLateAnswer, e, "status %d after %v, of which the client was not running for %v", e.Status, elapsed, delay)
 		} else {
 			c.report.UndecidedAnswerCount++
@@ -142,7 +165,7 @@ func (c *checker) checkPlaylistFreshness(e *exchange, playlist *m3u8.Playlist) {
 		}
 	}
 	// The edge confirmed its playlist at most freshnessBound before it answered, and it answered after SendTime.
-	limit := instant{e.source, e.SendTime.Add(-freshnessBound - c.options.CacheLifetime)}
+	limit := instant{e.source, e.SendTime.Add(-freshnessBound - c.getCacheLifetime(e))}
 	if seen := c.findNewestBefore(e.channel.newest, limit); newest.IsBefore(seen.position) {
 		c.reportExchange(ruleStalePlaylist, e, "newest part is %v, but %v was listed at %v", newest, seen.position, seen.time)
 	}

@@ -38,12 +38,20 @@ type resource struct {
 	stream string
 	// hasPart reports that a blocking request has _HLS_part.
 	hasPart bool
+	// isOnCDN and isLongHold report the path's prefixes /cdn/ and /long-hold.
+	isOnCDN, isLongHold bool
 }
 
 // parseResource reports false for a path outside the scheme.
 func parseResource(target string) (resource, bool) {
 	path, query, _ := strings.Cut(target, "?")
-	_, path, _ = strings.Cut(path, "/live/")
+	prefix, path, _ := strings.Cut(path, "/live/")
+	result, isValid := parseChannelPath(path, query)
+	result.isOnCDN, result.isLongHold = strings.Contains(prefix, "/cdn/"), strings.HasSuffix(prefix, "/long-hold")
+	return result, isValid
+}
+
+func parseChannelPath(path, query string) (resource, bool) {
 	channelName, name, _ := strings.Cut(path, "/")
 	rung, isPlaylist := strings.CutSuffix(name[strings.LastIndexByte(name, '/')+1:], ".m3u8")
 	if !isPlaylist {

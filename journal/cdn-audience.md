@@ -1,0 +1,21 @@
+# Counting the viewers behind a CDN
+
+**Problem.** An edge counted a channel's viewers by their connections. Behind Varnish, 20 viewers counted as 2. Origins and encoders order their work by
+that count, and the archive stores it, so it must be right through any pathway, and no viewer may count twice.
+
+| Where reports go | Verdict |
+|---|---|
+| To a router, on a connection that stays open | Rejected: three million sockets, at 20,000 a process. |
+| To a router, on a new connection | Rejected: a TLS handshake costs more than ten seconds of 5% of a viewer's work at an edge. |
+| Through the CDN, as a playlist request with a unique URL | Chosen. It needs no connection and no further request, and arrives where counts already start. |
+
+Any edge may get any report, so none can keep state per viewer. A report is therefore a **lease**: "count me from D ms on, for T ms". The next one starts where
+it ends, and the edges' counts add up. A player that moves to an edge sends `counted=1` until its lease ends. Without that, a CDN's failure would double the peak.
+
+A player that closes its page sends nothing, and a last report would often be lost. So the first report comes at a uniformly random time within the interval, which
+makes the expected number of reports proportional to a session's length, however short. The count then lags by half an interval in both directions, and viewing
+time has no bias. The edge chooses the interval, from 4 to 30 s, so that it gets about 15 reports a second for a channel: small audiences need the precision, and
+large ones the hit ratio.
+
+A wrong first design let each report count for the current interval. When that grew from 4 to 30 s, the old leases ended before the new ones began, so the
+count fell and took the interval with it. A lease now promises the time of its successor.
