@@ -31,6 +31,8 @@ const (
 	minHedgeDelay = 200 * time.Millisecond
 	// requestTimeout bounds a request whose context has no earlier deadline.
 	requestTimeout = 3 * time.Second
+	// raceInterval separates the requests that a client with PrefersNearestMember sends to all members at once.
+	raceInterval = 10 * time.Second
 	// FlowControlWindowSize is fixed at both ends, because gRPC estimates a window with a ping after nearly every message.
 	FlowControlWindowSize = 4 << 20
 )
@@ -44,6 +46,11 @@ var ErrUnavailable = errors.New("etcd is unavailable")
 // so one paused or partitioned member stalls a third of all requests. This one stays with the member that answered
 // last, and hedges. See journal/etcd-client.md.
 type Client struct {
+	// PrefersNearestMember is for members in several regions, and must be set before any use. A request through a distant follower
+	// crosses between regions once more. In one region it would only add connections.
+	PrefersNearestMember bool
+	raceEndTime          atomic.Pointer[time.Time]
+
 	members []*member
 	// addresses are those of members in their configured order, separated by spaces.
 	addresses      string
@@ -158,19 +165,26 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 	defer cancel()
 	memberCount, firstIndex := len(client.members), int(client.preferredIndex.Load())
 	results := make(chan attempt[R])
+	hedgeDelay, isRace := client.hedgeDelay(), client.isRaceDue()
+	if isRace {
+		hedgeDelay = 0
+	}
 	var refusal error // It says more than the failure of a member that is down.
 	for sentCount, failureCount := 0, 0; failureCount < memberCount; {
 		var hedge <-chan time.Time
 		if sentCount < memberCount {
 			startAttempt(ctx, client, (firstIndex+sentCount)%memberCount, request, results)
 			sentCount++
-			hedge = time.After(client.hedgeDelay())
+			hedge = time.After(hedgeDelay)
 		}
 		select {
 		case <-hedge:
 		case result := <-results:
 			if err = result.err; err == nil {
-				client.preferredIndex.Store(int32(result.memberIndex))
+				// A request that started before a change of the preferred member must not undo it.
+				if client.preferredIndex.CompareAndSwap(int32(firstIndex), int32(result.memberIndex)); isRace {
+					client.raceEndTime.Store(new(time.Now()))
+				}
 				return result.response, client.members[result.memberIndex], nil
 			}
 			failureCount++
@@ -214,7 +228,9 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 			memberIndex, repeatCount = int(c.preferredIndex.Load()), repeatCount+1
 		case result := <-results:
 			if readTimer.Stop(); result.err == nil {
-				c.preferredIndex.Store(int32(result.memberIndex))
+				if failureCount+repeatCount > 0 {
+					c.preferredIndex.Store(int32(result.memberIndex))
+				}
 				return result.response, failureCount+repeatCount > 0, c.checkResponse(ctx, result.response.Header, previous)
 			}
 			if failureCount++; failureCount == len(c.members) {
@@ -225,6 +241,11 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 			return nil, false, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
 	}
+}
+
+func (c *Client) isRaceDue() bool {
+	endTime := c.raceEndTime.Load()
+	return c.PrefersNearestMember && (endTime == nil || time.Since(*endTime) >= raceInterval)
 }
 
 // hedgeDelay grows when all members are slow, because duplicates would then only add to their load.

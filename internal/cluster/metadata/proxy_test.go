@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -21,6 +22,8 @@ type proxy struct {
 	listener net.Listener
 	// gate is empty while the proxy is paused or writes. A mutex would keep the fake clock from advancing.
 	gate chan struct{}
+	// delay precedes each write to a client. It must be set before the first connection.
+	delay time.Duration
 
 	mutex       sync.Mutex
 	target      string
@@ -60,8 +63,8 @@ func (p *proxy) forward(client net.Conn) {
 		return
 	}
 	p.connections = append(p.connections, client, server)
-	go func() { _, _ = io.Copy(gatedWriter{server, p.gate}, client) }()
-	go func() { _, _ = io.Copy(gatedWriter{client, p.gate}, server) }()
+	go func() { _, _ = io.Copy(gatedWriter{server, p.gate, 0}, client) }()
+	go func() { _, _ = io.Copy(gatedWriter{client, p.gate, p.delay}, server) }()
 }
 
 // setTarget closes all connections. With an empty target, new ones are closed too.
@@ -80,9 +83,11 @@ func (p *proxy) resume() { p.gate <- struct{}{} }
 type gatedWriter struct {
 	destination io.Writer
 	gate        chan struct{}
+	delay       time.Duration
 }
 
 func (w gatedWriter) Write(data []byte) (int, error) {
+	time.Sleep(w.delay)
 	<-w.gate
 	defer func() { w.gate <- struct{}{} }()
 	return w.destination.Write(data)

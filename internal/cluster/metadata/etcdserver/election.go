@@ -23,6 +23,8 @@ import (
 const (
 	// campaignInterval is the time that one member has to win before the next tries. One with a shorter log loses.
 	campaignInterval = 150 * time.Millisecond
+	// handshakeTimeout covers a leader in another region.
+	handshakeTimeout = 2 * time.Second
 	redialDelay      = 10 * time.Millisecond
 )
 
@@ -54,7 +56,7 @@ func (m leaderMonitor) replaceAfterExit(ctx context.Context, leader types.ID) {
 		if member.ID == m.server.MemberID() {
 			break
 		}
-		if conn, err := m.dial(ctx, member.ID); err == nil {
+		if conn, err := m.dial(ctx, member.ID, campaignInterval); err == nil {
 			_ = conn.Close()
 			wait.Sleep(ctx, campaignInterval)
 		}
@@ -71,7 +73,7 @@ func (m leaderMonitor) replaceAfterExit(ctx context.Context, leader types.ID) {
 // waitForExit holds a connection to the member until its port refuses one, or ctx ends.
 func (m leaderMonitor) waitForExit(ctx context.Context, id types.ID) {
 	for {
-		conn, err := m.dial(ctx, id)
+		conn, err := m.dial(ctx, id, handshakeTimeout)
 		if err == nil {
 			stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 			_, _ = io.Copy(io.Discard, conn) // The member sends nothing.
@@ -84,11 +86,11 @@ func (m leaderMonitor) waitForExit(ctx context.Context, id types.ID) {
 	}
 }
 
-func (m leaderMonitor) dial(ctx context.Context, id types.ID) (net.Conn, error) {
+func (m leaderMonitor) dial(ctx context.Context, id types.ID, timeout time.Duration) (net.Conn, error) {
 	member := m.server.Cluster().Member(id)
 	if member == nil {
 		return nil, net.ErrClosed
 	}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: campaignInterval}, Config: m.tlsConfig}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: timeout}, Config: m.tlsConfig}
 	return dialer.DialContext(ctx, "tcp", strings.TrimPrefix(member.PeerURLs[0], raftScheme))
 }
