@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/experiment/scenario"
@@ -15,6 +16,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	shape := r.scenario.Cluster
 	config := launcher.Config{
 		Executable: r.options.Executable, DataDirectory: filepath.Join(r.directory, "cluster"), BasePort: r.options.BasePort,
+		RegionCount: shape.RegionCount,
 		NodeCounts: map[topology.Role]int{
 			topology.RoleControl: shape.ControlCount, topology.RoleOrigin: shape.OriginCount, topology.RoleRelay: shape.RelayCount,
 			topology.RoleEdge: shape.EdgeCount, topology.RoleRouter: shape.RouterCount, topology.RoleIngest: shape.IngestCount,
@@ -40,6 +42,17 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	r.endpoints = ListEndpoints(r.cluster, r.scenario.Protocol)
 	fmt.Fprintf(r.options.Progress, "started %d nodes in %s\n", len(r.cluster.Nodes), config.DataDirectory)
 	return nil
+}
+
+// listAddressesOfHostRegion returns the addresses at which the nodes in the region of a channel's host accept encoders.
+func (r *run) listAddressesOfHostRegion(channel string, addresses []string) (nearby []string) {
+	region := launcher.FormatRegion((r.scenario.Channels.ParseName(channel) - 1) % r.scenario.Cluster.RegionCount)
+	for _, node := range r.cluster.Nodes {
+		if node.Region == region && slices.Contains(addresses, node.IngestAddress) {
+			nearby = append(nearby, node.IngestAddress)
+		}
+	}
+	return nearby
 }
 
 // ListEndpoints returns the endpoints of a local cluster for viewers that use protocol.

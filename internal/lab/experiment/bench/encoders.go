@@ -88,6 +88,9 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 				config.Addresses = append(config.Addresses, node.IngestAddress)
 			}
 		}
+		if r.cluster != nil && r.scenario.Cluster.RegionCount > 0 {
+			config.NearbyAddresses = r.listAddressesOfHostRegion(name, config.Addresses)
+		}
 		if !r.scenario.Channels.IsSynchronized {
 			// Multiples of the golden ratio spread any number of channels evenly over a segment.
 			_, phase := math.Modf(float64(r.scenario.Channels.ParseName(name)-1) * math.Phi)

@@ -86,6 +86,8 @@ const (
 	TargetControl Target = "control"
 	// TargetZone is every node in the writer's zone.
 	TargetZone Target = "zone"
+	// TargetRegion is every node in the writer's region.
+	TargetRegion Target = "region"
 	// TargetOrigins is every origin.
 	TargetOrigins Target = "origins"
 	TargetAll     Target = "all"
@@ -159,7 +161,7 @@ func (s *Scenario) validateFault(v *validator, index int) {
 	}
 	for targetIndex, target := range fault.Targets {
 		requireOneOf(v, fmt.Sprintf("%stargets[%d]", path, targetIndex), target, TargetWriter, TargetStore,
-			TargetSuccessor, TargetIngest, TargetRelay, TargetEdge, TargetRouter, TargetControl, TargetZone, TargetOrigins, TargetAll)
+			TargetSuccessor, TargetIngest, TargetRelay, TargetEdge, TargetRouter, TargetControl, TargetZone, TargetRegion, TargetOrigins, TargetAll)
 	}
 	isSet := func(key string, actions ...Action) bool {
 		_, isPresent := v.lines[path+key]

@@ -201,6 +201,9 @@ type History struct {
 
 // Cluster is the number of nodes per role in the local cluster. It is unused with an existing cluster.
 type Cluster struct {
+	// RegionCount, unless it is 0, gives each of that many regions the nodes below. They share the control nodes. Hosts take the
+	// regions in turn, and viewers use the routers of all.
+	RegionCount  int `yaml:"regions"`
 	ControlCount int `yaml:"controls"`
 	OriginCount  int `yaml:"origins"`
 	RelayCount   int `yaml:"relays"`

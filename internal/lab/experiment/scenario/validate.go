@@ -124,6 +124,7 @@ func (c Cluster) validate(v *validator) {
 	requireRange(v, "cluster.origins", c.OriginCount, 2, maxNodeCount)
 	requireRange(v, "cluster.relays", c.RelayCount, 0, maxNodeCount)
 	requireRange(v, "cluster.edges", c.EdgeCount, 1, maxNodeCount)
+	requireRange(v, "cluster.regions", c.RegionCount, 0, maxNodeCount)
 	requireRange(v, "cluster.ingests", c.IngestCount, 0, maxNodeCount)
 	requireRange(v, "cluster.routers", c.RouterCount, 1, maxNodeCount)
 	for index, link := range c.Links {

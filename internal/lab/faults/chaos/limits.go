@@ -17,10 +17,25 @@ const (
 	recoveryTime         = 3 * time.Second
 	hostReleaseTime      = 5 * time.Second
 	overloadRecoveryTime = 10 * time.Second
+	// With several regions, a takeover may wait for a distant leader of etcd.
+	regionalPartInterval     = time.Second
+	regionalZonePartInterval = 1500 * time.Millisecond
 )
 
 // limits returns the targets for the injection's effect.
 func (j *injection) limits() history.Limits {
+	limits := j.findLimitsInOneRegion()
+	switch {
+	case j.scenario.Cluster.RegionCount < 2 || !limits.IsLossless || limits.PartInterval == 0:
+	case slices.Contains(j.fault.Targets, scenario.TargetZone):
+		limits.PartInterval = regionalZonePartInterval
+	default:
+		limits.PartInterval = regionalPartInterval
+	}
+	return limits
+}
+
+func (j *injection) findLimitsInOneRegion() history.Limits {
 	action := j.fault.Action
 	isCrash := action == scenario.ActionKill || action == scenario.ActionPowerLoss
 	originCount := len(filterRole(j.nodes, topology.RoleOrigin))

@@ -57,7 +57,7 @@ func (i *Injector) attachToLinks(node *launcher.NodeConfig, number int) error {
 	var commands strings.Builder
 	for index, link := range i.scenario.Cluster.Links {
 		for side := range 2 {
-			if name := formatSideName(index, side); link.HasNode(side, node.Name, string(node.Role), node.Zone) {
+			if name := formatSideName(index, side); link.HasNode(side, node.Name, string(node.Role), node.Zone, node.Region) {
 				i.attachedSides[name] = true
 				fmt.Fprintf(&commands, "add element ip links %[1]s_clients {%[2]d}\nadd element ip links %[1]s_servers {%[3]s}\n", name, groupIDBase+number, node.Host)
 			}

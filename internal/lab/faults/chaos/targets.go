@@ -35,7 +35,7 @@ func (j *injection) reserveNodes(ctx context.Context) error {
 		if len(candidates) == 0 {
 			return fmt.Errorf("%w %q: channel %s has stores %v", errNoTarget, target, j.channel, channel.Stores)
 		}
-		if target != scenario.TargetZone && target != scenario.TargetOrigins && target != scenario.TargetAll {
+		if !slices.Contains([]scenario.Target{scenario.TargetZone, scenario.TargetRegion, scenario.TargetOrigins, scenario.TargetAll}, target) {
 			candidates = candidates[j.random.IntN(len(candidates)):][:1]
 		}
 		if target == scenario.TargetSuccessor {
@@ -91,7 +91,11 @@ func (j *injection) listCandidates(target scenario.Target, channel admin.Channel
 			return node.IngestAddress != "" && node.IngestAddress == j.host.ServerAddress()
 		})
 	case scenario.TargetZone:
-		return j.filterNodes(func(node *launcher.Node) bool { return writer != nil && node.Zone == writer.Zone })
+		return j.filterNodes(func(node *launcher.Node) bool {
+			return writer != nil && node.Region == writer.Region && node.Zone == writer.Zone
+		})
+	case scenario.TargetRegion:
+		return j.filterNodes(func(node *launcher.Node) bool { return writer != nil && node.Region == writer.Region })
 	case scenario.TargetOrigins:
 		return j.Cluster.ListNodes(topology.RoleOrigin)
 	case scenario.TargetAll:
