@@ -80,7 +80,7 @@ func TestUp(t *testing.T) {
 		assert.True(t, strings.HasPrefix(node.URL, "http://127.0.0.1:"), node.URL)
 		assert.True(t, isAnswering(node.URL), node.Name)
 		_, metrics := harness.FetchURL(t, node.URL+"/metrics")
-		assert.Contains(t, metrics, fmt.Sprintf(`vaselka_node_info{node=%q,role=%q`, node.Name, node.Role))
+		assert.Contains(t, metrics, fmt.Sprintf(`vaselka_node_info{node=%q,region="",role=%q`, node.Name, node.Role))
 	}
 	assert.Equal(t, map[string]int{"control": 3, "ingest": 2, "origin": 4, "relay": 2, "edge": 2, "router": 1, "archiver": 2}, roleCounts)
 	statusCode, _ := harness.FetchURL(t, first.PlaybackURL+"/live/demo-2/index.m3u8")

@@ -166,7 +166,7 @@ func (n *Node) connectToEtcd() (err error) {
 	if n.etcd, err = metadata.NewClient(n.config.etcdAddresses, n.authorizer.NewEtcdClientConfig(), n.logger, grpc.WithContextDialer(n.network.Dial)); err != nil {
 		return fmt.Errorf("--etcd: %w", err)
 	}
-	n.self.BootID = n.etcd.BootID()
+	n.self.BootID, n.etcd.PrefersNearestMember = n.etcd.BootID(), n.self.Region != ""
 	n.closeSteps = append(n.closeSteps, n.etcd.Close)
 	if n.self.Role == topology.RoleEdge || n.self.Role == topology.RoleOrigin {
 		n.directory = metadata.NewUpstreamDirectory(n.etcd)
