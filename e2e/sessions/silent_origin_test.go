@@ -58,7 +58,7 @@ func TestSilentOriginDoesNotMakeARunningHostAway(t *testing.T) {
 	require.False(t, detectAbsence(t, cluster), "the channel is away, although its host never stopped")
 }
 
-func TestKnownIssueEncoderWithALongTimeoutWaitsAtAPausedOrigin(t *testing.T) {
+func TestEncoderThatWaitsAtAPausedOriginIsNotAway(t *testing.T) {
 	t.Parallel()
 	cluster, forwarder, _ := startForwardedHost(t)
 	defer forwarder.Kill()
@@ -70,5 +70,5 @@ func TestKnownIssueEncoderWithALongTimeoutWaitsAtAPausedOrigin(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 	}
 	require.NoError(t, forwarder.Signal(syscall.SIGSTOP))
-	harness.ExpectKnownIssue(t, "STATE-410", harness.DescribeViolation(detectAbsence(t, cluster), "the channel is away, although its host never stopped"))
+	require.False(t, detectAbsence(t, cluster) || detectAbsence(t, cluster), "the channel is away, although its host never stopped")
 }

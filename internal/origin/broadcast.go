@@ -52,6 +52,7 @@ type broadcast struct {
 
 	packager    *packager.Packager
 	session     encoderSession
+	path        encoderPath
 	hostSession media.HostSession
 	// clusterDelayEndTime is the last time at which the cluster may have held the encoder's frames back.
 	clusterDelayEndTime time.Time
@@ -109,6 +110,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		calls:               make(chan func()),
 		authorizationChecks: make(chan struct{}, 1),
 		packager:            resumed,
+		path:                encoderPath{inputTime: now},
 		streamKeyID:         cmp.Or(resumed.Progress().StreamKeyID, writer.StreamKeyID), // etcd may be behind the log.
 		source:              writer.Source,
 		committed:           resumed.Progress(),
@@ -221,6 +223,7 @@ func (b *broadcast) handleTimer(dueTime time.Time) {
 	case !b.packager.HasStarted() || b.packager.IsEnded():
 		b.refuseEncoder(b.newIdleRefusal())
 		b.releaseWriter()
+	case b.postponeLossIfHeld(now):
 	default:
 		b.packager.Tick(now)
 		if b.packager.IsEnded() {
@@ -233,31 +236,6 @@ func (b *broadcast) handleTimer(dueTime time.Time) {
 			b.refuseEncoder(refusal)
 		}
 	}
-}
-
-// handleStall runs repeatedly while the writer cannot commit. No encoder can connect in that time, so it is not the host's absence.
-func (b *broadcast) handleStall(now time.Time) {
-	b.refuseEncoder(native.NewRefusal(native.ReasonUnavailable, "the channel's writer cannot commit"))
-	if !b.packager.IsLossMarked() {
-		b.health.restartIntervals(now)
-	}
-	b.recordClusterDelay(now)
-}
-
-// recordClusterDelay is called when the cluster has held the encoder's frames back until now. That makes the host neither away nor late.
-func (b *broadcast) recordClusterDelay(now time.Time) {
-	if b.clusterDelayEndTime = now; !b.packager.IsLossMarked() {
-		b.packager.RestartLossTimeout(now)
-	}
-}
-
-// hasOverdueWork reports whether a commit or the loss timer is late, as when the process has been paused.
-func (b *broadcast) hasOverdueWork(now time.Time) bool {
-	dueTime := b.deadline()
-	if len(b.uncommitted) > 0 {
-		dueTime = b.uncommitted[0].readyTime
-	}
-	return !dueTime.IsZero() && now.Sub(dueTime) > maxClusterDelay
 }
 
 // newIdleRefusal is final. An encoder that reconnected would replace the ended playlist with an empty timeline.

@@ -48,9 +48,10 @@ type cluster struct {
 
 type node struct {
 	topology.Node
-	service *origin.Service
-	logs    *replication.Service
-	stop    func()
+	service        *origin.Service
+	logs           *replication.Service
+	stop           func()
+	ingestListener *pausableListener
 	// freezeChannels stops the updates of the node's cache of channels.
 	freezeChannels func()
 }
@@ -77,8 +78,8 @@ func startClusterOnEtcd(t *testing.T, timeout time.Duration, etcd *metadatatest.
 }
 
 func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
-	peerListener, ingestListener := memnet.Listen(t), memnet.Listen(t)
-	n := &node{Node: topology.Node{
+	peerListener, ingestListener := memnet.Listen(t), &pausableListener{Listener: memnet.Listen(t)}
+	n := &node{ingestListener: ingestListener, Node: topology.Node{
 		Name: name, Role: topology.RoleOrigin, BootID: rand.Uint64(), Machine: name, Zone: name,
 		PeerAddress: peerListener.Addr().String(), IngestAddress: ingestListener.Addr().String(),
 	}}

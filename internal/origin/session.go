@@ -87,7 +87,7 @@ func (b *broadcast) attachEncoder(conn *native.EncoderConn) error {
 		b.session = encoderSession{activityTime: now}
 		b.health.restartIntervals(now)
 	}
-	b.session.conn, b.session.attempt = conn, hello.Attempt
+	b.session.conn, b.session.attempt, b.path.conn = conn, hello.Attempt, conn
 	b.recordStreamKey(hello.StreamKey)
 	b.packager.SetEncoder(hello.EncoderID, b.streamKeyID)
 	b.packager.RecordAcceptance(hello.Date, conn.MeasureHelloDelay(), now)
@@ -140,6 +140,7 @@ func (b *broadcast) checkAdmission(hello *native.Hello, isResumed bool, now time
 // refuseEncoder disconnects the current encoder, if there is one.
 func (b *broadcast) refuseEncoder(refusal *native.Refusal) {
 	if conn := b.detachEncoder(); conn != nil {
+		b.path.conn = nil
 		conn.Refuse(refusal)
 		b.service.RecordRefusal(b.writer.Channel, refusal)
 	}
@@ -181,6 +182,7 @@ func (b *broadcast) addBatch(batch *native.Batch, now time.Time) error {
 	if b.hasOverdueWork(now) {
 		b.clusterDelayEndTime = now
 	}
+	b.path.inputTime, b.path.shortageTime = now, time.Time{}
 	entry, size := batch.FirstEntry, 0
 	for index := range batch.Frames {
 		size += len(batch.Frames[index].Data)

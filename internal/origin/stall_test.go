@@ -32,3 +32,13 @@ func TestStallOfTheWriterIsNoAbsenceOfTheHost(t *testing.T) {
 	b.handleStall(now)
 	require.Equal(t, nextGapTime, started.Deadline(), "a stall does not postpone the gaps of an absent host")
 }
+
+func TestLackOfCPUTimePostponesGapsForABoundedTime(t *testing.T) {
+	startTime := time.Unix(1_800_000_000, 0)
+	path := encoderPath{inputTime: startTime}
+	require.False(t, path.isHeldByCluster(startTime.Add(packager.LossTimeout), false))
+	require.True(t, path.isHeldByCluster(startTime.Add(10*time.Second), true))
+	require.True(t, path.isHeldByCluster(startTime.Add(13*time.Second), false), "the encoder has had no time to return")
+	require.False(t, path.isHeldByCluster(startTime.Add(14*time.Second), false))
+	require.False(t, path.isHeldByCluster(startTime.Add(maxShortageDelay), true))
+}

@@ -11,8 +11,8 @@ import (
 const (
 	// busyDelay is the queue delay from which a node has no spare CPU time.
 	busyDelay = 10 * time.Millisecond
-	// saturatedDelay is the queue delay from which barriers, which wait in about ten queues, begin to expire.
-	saturatedDelay = 40 * time.Millisecond
+	// SaturatedDelay is the queue delay from which barriers, which wait in about ten queues, begin to expire.
+	SaturatedDelay = 40 * time.Millisecond
 	// delaySampleCount samples make one median, so that a pause or a burst of records does not count.
 	delaySampleCount = 7
 	// stallCount stalls show a lack of CPU time if they cover most of the time since the first. One pause or two do not.
@@ -36,9 +36,9 @@ type saturation struct {
 	periodStartAt time.Duration
 	// busyAt is the last time at which delay was at least busyDelay. Since busySince, that has recurred within each ProgressTimeout.
 	busyAt, busySince time.Duration
-	// saturatedSince is when delay reached saturatedDelay, or 0 if it has been below half of that since.
+	// saturatedSince is when delay reached SaturatedDelay, or 0 if it has been below half of that since.
 	saturatedSince time.Duration
-	// saturatedUntil is the time of the newest sample or stall that has shown saturatedDelay.
+	// saturatedUntil is the time of the newest sample or stall that has shown SaturatedDelay.
 	saturatedUntil time.Duration
 }
 
@@ -55,7 +55,7 @@ func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
 	sorted := s.samples
 	median := selectMedian(sorted[:])
 	s.delay = max(median, s.calculateStallDelay(now-taskDelay))
-	if median >= saturatedDelay || s.delay >= saturatedDelay && timerDelay >= TickInterval {
+	if median >= SaturatedDelay || s.delay >= SaturatedDelay && timerDelay >= TickInterval {
 		s.saturatedUntil = now
 	}
 	if now-s.periodStartAt >= ProgressTimeout {
@@ -69,9 +69,9 @@ func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
 	} else if now-s.busyAt > max(s.busyAt-s.busySince, pingInterval) {
 		s.peakDelays = [2]time.Duration{} // A burst must not slow a failover for longer than it has lasted.
 	}
-	if s.delay < saturatedDelay/2 {
+	if s.delay < SaturatedDelay/2 {
 		s.saturatedSince = 0
-	} else if s.delay >= saturatedDelay && s.saturatedSince == 0 {
+	} else if s.delay >= SaturatedDelay && s.saturatedSince == 0 {
 		s.saturatedSince = now
 	}
 	n.updateCommonDelay()
@@ -121,12 +121,12 @@ func (n *Node) hasSpareCPU() bool {
 
 func (n *Node) isSaturated() bool {
 	s := &n.saturation
-	if s.delay < saturatedDelay {
+	if s.delay < SaturatedDelay {
 		return false
 	}
 	// A burst drains by itself within failureTimeout, unless it is so long that the channels have stopped already. That of a
 	// failover takes longer, and its takeovers yield first.
-	now, burstDuration := n.readClock(), max(failureTimeout/(s.delay/saturatedDelay), pingInterval)
+	now, burstDuration := n.readClock(), max(failureTimeout/(s.delay/SaturatedDelay), pingInterval)
 	if now-n.shedding.recoveredAt < ProgressTimeout {
 		burstDuration = ProgressTimeout
 	}

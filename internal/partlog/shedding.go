@@ -158,11 +158,11 @@ func (n *Node) adjustSuspensions() {
 	case n.isSaturated():
 		// While the queues shrink quickly, the last step has been enough.
 		if now-s.suspendedAt >= sheddingInterval && (delay > s.suspensionDelay*2/3 || now-s.suspendedAt > ProgressTimeout) {
-			share := min(minSuspendedShare*float64(delay)/float64(saturatedDelay), maxSuspendedShare)
+			share := min(minSuspendedShare*float64(delay)/float64(SaturatedDelay), maxSuspendedShare)
 			setSuspended(running[max(len(running)-calculateShare(share, len(running)), min(len(running), minRunningCount)):], true)
 			s.suspendedAt, s.suspensionDelay, s.resumedShare = now, delay, 0
 		}
-	case delay < saturatedDelay/2 && now-s.suspendedAt >= sheddingInterval:
+	case delay < SaturatedDelay/2 && now-s.suspendedAt >= sheddingInterval:
 		if s.resumedShare = min(s.resumedShare+minResumedShare, maxResumedShare); now-n.saturation.busyAt <= pingInterval {
 			s.resumedShare = minResumedShare
 		}

@@ -126,17 +126,17 @@ func TestStallsSuspendChannelsOnlyIfTheyContinue(t *testing.T) {
 func TestQueueDelayIsReportedForAsLongAsItHasRecurred(t *testing.T) {
 	const burstDuration = delaySampleCount * TickInterval
 	c := startLargeCluster(t, 3, 0)
-	c.runWithQueueDelay(burstDuration, saturatedDelay)
-	require.Equal(t, saturatedDelay, c.node(0).GetQueueDelay())
+	c.runWithQueueDelay(burstDuration, SaturatedDelay)
+	require.Equal(t, SaturatedDelay, c.node(0).GetQueueDelay())
 	c.runWithQueueDelay(2*pingInterval, 0)
 	require.Zero(t, c.node(0).GetQueueDelay())
 
 	for range 3 {
 		c.runWithQueueDelay(time.Second, 0)
-		c.runWithQueueDelay(burstDuration, saturatedDelay)
+		c.runWithQueueDelay(burstDuration, SaturatedDelay)
 	}
 	c.runWithQueueDelay(ProgressTimeout-burstDuration, 0)
-	require.Equal(t, saturatedDelay, c.node(0).GetQueueDelay())
+	require.Equal(t, SaturatedDelay, c.node(0).GetQueueDelay())
 	c.runWithQueueDelay(2*ProgressTimeout, 0)
 	require.Zero(t, c.node(0).GetQueueDelay())
 }
@@ -145,7 +145,7 @@ func TestOneStarvedOriginHandsItsSuspendedChannelsToEquallyLoadedPeers(t *testin
 	c := startLargeCluster(t, 6, 20)
 	c.markWritersAsCommitted()
 	for range 10 * time.Second / TickInterval {
-		c.node(0).ObserveQueueDelay(0, 2*saturatedDelay)
+		c.node(0).ObserveQueueDelay(0, 2*SaturatedDelay)
 		c.runFor(TickInterval)
 	}
 	require.Zero(t, c.node(0).CountSuspendedChannels())

@@ -3,6 +3,7 @@ package native
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"vaselka/internal/transport/wire"
@@ -35,6 +36,8 @@ type EncoderConn struct {
 
 	conn    *wire.Conn
 	notices noticeSender
+	// isSourceSilent reports that an intermediary has blamed the source since the last batch.
+	isSourceSilent atomic.Bool
 }
 
 // MeasureHelloDelay returns an upper bound on the time since the host's node sent the hello. A node builds it after the handshake, and
@@ -84,6 +87,12 @@ func (c *EncoderConn) receiveHello() error {
 func (c *EncoderConn) Receive() (Input, error) {
 	c.conn.SetMaxMessageSize(maxMessageSize)
 	message, err := c.conn.Receive()
+	for ; err == nil && message.Type == typeSourceSilent; message, err = c.conn.Receive() {
+		c.isSourceSilent.Store(true)
+	}
+	if err == nil {
+		c.isSourceSilent.Store(message.Type == typeHostLeft)
+	}
 	switch {
 	case c.hasHostLeft(err):
 		return Input{}, fmt.Errorf("%w: %w", ErrHostLeft, err)
@@ -157,14 +166,7 @@ func (c *EncoderConn) copyMessages(ctx context.Context, peerAddress, service str
 	_ = writer.Send(typeHello, hello.marshal()) // ReceiveAll returns the failure.
 	go func() {
 		defer writer.FlushAndClose(lingerTimeout)
-		c.conn.SetMaxMessageSize(maxMessageSize)
-		err := c.conn.ReceiveAll(func(message wire.Message) error {
-			_ = writer.Send(message.Type, message.Body) // Reading continues, so that a last message is not lost.
-			return nil
-		})
-		if c.hasHostLeft(err) {
-			_ = writer.Send(typeHostLeft) // The cause then stays unknown.
-		}
+		c.forwardInput(writer)
 	}()
 	_ = writer.ReceiveAll(func(message wire.Message) error {
 		if message.Type == typeNotice {

@@ -2,24 +2,10 @@ package native
 
 import (
 	"context"
-	"errors"
-	"net"
 
 	"vaselka/internal/media"
 	"vaselka/internal/media/avc"
-	"vaselka/internal/transport/wire"
 )
-
-// typeHostLeft goes from a forwarder to the writer, and never passes a public port.
-const typeHostLeft wire.MessageType = 64
-
-// ErrHostLeft is wrapped by the error of Receive if a native encoder's own connection has ended, here or at a forwarder.
-var ErrHostLeft = errors.New("the encoder has disconnected")
-
-// hasHostLeft takes the error of a read, which may be nil. net.ErrClosed means that this node has closed the connection.
-func (c *EncoderConn) hasHostLeft(err error) bool {
-	return c.isPublic && err != nil && !errors.Is(err, net.ErrClosed)
-}
 
 // ReportSessionEnd tells the writer why the connection of the host with config.Identity has ended. It returns nil once
 // that is recorded, or the broadcast is over.

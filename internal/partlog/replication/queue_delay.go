@@ -62,3 +62,10 @@ func (s *Service) WatchQueueDelay(onChange func(time.Duration)) (cancel func()) 
 		delete(w.watchers, &onChange)
 	}
 }
+
+// LacksCPU reports whether work has lately waited long enough in this node's queues to delay connections and frames.
+func (s *Service) LacksCPU() bool {
+	s.queueDelay.mutex.Lock()
+	defer s.queueDelay.mutex.Unlock()
+	return s.queueDelay.delay >= partlog.SaturatedDelay
+}

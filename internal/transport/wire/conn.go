@@ -71,6 +71,7 @@ type Conn struct {
 	queuedBytes int
 	isFinishing bool
 	err         error
+	heartbeats  heartbeatHistory
 }
 
 // NewConn runs the message protocol on an established connection, which it then owns.
@@ -235,6 +236,7 @@ func (c *Conn) closeLocked(err error) {
 		return
 	}
 	c.err = err
+	c.heartbeats.recordWrite(time.Now(), 0)
 	c.queue = sendQueue{}
 	close(c.done)
 	if c.transport != nil {

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"encoding/binary"
 	"net"
 	"time"
@@ -44,7 +43,7 @@ func (c *Conn) runWriter() {
 	var batch sendQueue
 	for {
 		if c.options.HeartbeatInterval > 0 {
-			heartbeatTimer.Reset(cmp.Or(time.Duration(c.heartbeatInterval.Load()), c.options.HeartbeatInterval))
+			heartbeatTimer.Reset(c.getHeartbeatInterval())
 		}
 		select {
 		case <-c.done:
@@ -62,6 +61,9 @@ func (c *Conn) writeQueue(batch *sendQueue) {
 	c.mutex.Lock()
 	*batch, c.queue = c.queue, *batch
 	batchSize, isFinishing := c.queuedBytes, c.isFinishing
+	if c.err == nil {
+		c.heartbeats.recordWrite(time.Now(), c.getHeartbeatInterval())
+	}
 	c.mutex.Unlock()
 
 	err := c.transport.writeSlices(batch.slices)
