@@ -70,5 +70,7 @@ func TestEncoderThatWaitsAtAPausedOriginIsNotAway(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 	}
 	require.NoError(t, forwarder.Signal(syscall.SIGSTOP))
-	require.False(t, detectAbsence(t, cluster) || detectAbsence(t, cluster), "the channel is away, although its host never stopped")
+	for range 2 { // The writer waits for 4.5 s.
+		require.False(t, detectAbsence(t, cluster), "the channel is away, although its host never stopped")
+	}
 }

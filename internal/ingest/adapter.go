@@ -36,6 +36,9 @@ type chargedConn struct {
 	slot *socketSlot
 }
 
+// NetConn lets package wire write without blocking.
+func (c chargedConn) NetConn() net.Conn { return c.Conn }
+
 func (c chargedConn) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
 	if c.slot.isAuthenticated.Load() {

@@ -112,6 +112,9 @@ type peekedConn struct {
 	reader *bufio.Reader
 }
 
+// NetConn lets package wire write without blocking.
+func (c *peekedConn) NetConn() net.Conn { return c.Conn }
+
 func (c *peekedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 func peekFirstByte(socket net.Conn) (net.Conn, byte, error) {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,9 +20,7 @@ import (
 )
 
 const (
-	// inputQueueLength bounds the batches between an encoder's socket and the loop. A full queue stops the reading.
-	inputQueueLength = 8
-	// maxUncommittedCount is the number of uncommitted records at which the loop stops taking frames.
+	// maxUncommittedCount is the number of uncommitted records at which a broadcast stops taking frames.
 	maxUncommittedCount = 64
 	// maxClusterDelay is the delay of a commit, or of the loss timer, from which the cluster and not the host is taken to have
 	// held frames back. The process's sockets may then hold the missing frames.
@@ -38,22 +38,33 @@ type uncommittedRecord struct {
 	readyTime time.Time
 }
 
-// broadcast writes one timeline of one channel. The fields after health belong to the goroutine that calls run.
+// fairMutex is a channel of capacity 1. Its waiters proceed in order, so a backlog of frames does not starve commits.
+type fairMutex chan struct{}
+
+func (m fairMutex) Lock()   { m <- struct{}{} }
+func (m fairMutex) Unlock() { <-m }
+
+// broadcast writes one timeline of one channel. The mutex guards the fields after it.
 type broadcast struct {
 	service *Service
 	writer  *replication.Writer
 	logger  *slog.Logger
 	// startTime is read once, and time adds monotonic time to it, so a step of the wall clock changes nothing.
 	startTime           time.Time
-	inputs              chan encoderInput
-	calls               chan func()
 	authorizationChecks chan struct{}
 	health              health
 
-	packager    *packager.Packager
-	session     encoderSession
-	path        encoderPath
-	hostSession media.HostSession
+	mutex fairMutex
+	// hasRoom is signalled when uncommitted has shrunk, or isStopped is set.
+	hasRoom   sync.Cond
+	isStopped bool
+	timer     *time.Timer
+	// armedDeadline is the time for which timer is armed, or zero.
+	armedDeadline time.Time
+	packager      *packager.Packager
+	session       encoderSession
+	path          encoderPath
+	hostSession   media.HostSession
 	// clusterDelayEndTime is the last time at which the cluster may have held the encoder's frames back.
 	clusterDelayEndTime time.Time
 	// streamKeyID names the key of the broadcast's newest encoder.
@@ -106,8 +117,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		writer:              writer,
 		logger:              service.config.Logger.With("channel", writer.Channel, "timeline", writer.Timeline.String()),
 		startTime:           now,
-		inputs:              make(chan encoderInput, inputQueueLength),
-		calls:               make(chan func()),
+		timer:               time.NewTimer(math.MaxInt64),
 		authorizationChecks: make(chan struct{}, 1),
 		packager:            resumed,
 		path:                encoderPath{inputTime: now},
@@ -125,12 +135,16 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		// The predecessor's encoder is on its way here, and keeps its priority over a second one.
 		b.session.activityTime = now
 	}
+	b.mutex = make(fairMutex, 1)
+	b.hasRoom.L = b.mutex
+	b.mutex.Lock() // No call may precede start.
 	return b, nil
 }
 
 func (b *broadcast) time() time.Time { return b.startTime.Add(time.Since(b.startTime)) }
 
-func (b *broadcast) run() {
+// start requires the mutex.
+func (b *broadcast) start() {
 	b.logger.Info("broadcast started", "is_takeover", b.writer.Last != nil)
 	b.startLoadingUsedCueIDs()
 	b.inheritHostSession()
@@ -138,55 +152,63 @@ func (b *broadcast) run() {
 		b.writer.SetStreamKeyID(b.streamKeyID)
 	}
 	b.requestAuthorizationCheck()
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var armedDeadline time.Time
-	for {
-		// The deadline moves later with every part. Rearming only for an earlier one saves that timer operation.
-		if deadline := b.deadline(); !deadline.IsZero() && (armedDeadline.IsZero() || deadline.Before(armedDeadline)) {
-			now := b.time()
-			duration := min(deadline.Sub(now), maxTimerDuration)
-			timer.Reset(duration)
-			armedDeadline = now.Add(duration)
-		}
-		inputs := b.inputs
-		if len(b.uncommitted) >= maxUncommittedCount {
-			inputs = nil
-		}
+}
+
+// run handles the events of the writer and of the timer. It takes over the mutex, which newBroadcast has locked.
+func (b *broadcast) run() {
+	defer b.timer.Stop()
+	for b.start(); ; {
+		b.endEvent()
 		select {
-		case input := <-inputs:
-			b.handleInput(&input)
 		case header := <-b.writer.Committed():
+			b.mutex.Lock()
 			b.handleCommit(header)
-		case <-timer.C:
-			b.handleTimer(armedDeadline)
-			armedDeadline = time.Time{}
-		case call := <-b.calls:
-			call()
+		case <-b.timer.C:
+			b.mutex.Lock()
+			b.handleTimer(b.armedDeadline)
+			b.armedDeadline = time.Time{}
 		case <-b.authorizationChecks:
+			b.mutex.Lock()
 			b.checkAuthorization()
 		case <-b.writer.Stalled():
+			b.mutex.Lock()
 			b.handleStall(b.time())
 		case <-b.writer.SuspensionChanges():
+			b.mutex.Lock()
 			b.handleSuspension(b.time())
 		case <-b.writer.Done():
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
 			b.refuseEncoder(native.GetRefusal(errBroadcastStopped))
 			b.logger.Info("broadcast stopped", "cause", b.writer.Err())
+			b.isStopped = true
+			b.hasRoom.Broadcast()
 			return
 		}
-		b.appendRecords(b.time())
 	}
 }
 
-// call runs function on the loop's goroutine and returns its result.
+// endEvent appends the records of an event, arms the timer, and releases the mutex.
+func (b *broadcast) endEvent() {
+	defer b.mutex.Unlock()
+	now := b.time()
+	b.appendRecords(now)
+	// The deadline moves later with every part. Rearming only for an earlier one saves that timer operation.
+	if deadline := b.deadline(); !deadline.IsZero() && (b.armedDeadline.IsZero() || deadline.Before(b.armedDeadline)) {
+		duration := min(deadline.Sub(now), maxTimerDuration)
+		b.timer.Reset(duration)
+		b.armedDeadline = now.Add(duration)
+	}
+}
+
+// call runs function as one event of the broadcast, on the caller's goroutine, and returns its result.
 func (b *broadcast) call(function func() error) error {
-	result := make(chan error, 1)
-	select {
-	case b.calls <- func() { result <- function() }:
-		return <-result
-	case <-b.writer.Done():
+	if b.mutex.Lock(); b.isStopped {
+		b.mutex.Unlock()
 		return errBroadcastStopped
 	}
+	defer b.endEvent()
+	return function()
 }
 
 // deadline returns the time of the next gap or of the release, or zero. No gap is due while a record awaits its
@@ -299,6 +321,7 @@ func (b *broadcast) handleCommit(header *media.Header) {
 	b.uncommitted, b.appendedCount = slices.Delete(b.uncommitted, 0, 1), b.appendedCount-1
 	b.service.metrics.droppedFrameCount.Add(float64(record.DroppedFrameCount - b.committed.DroppedFrameCount))
 	b.committed = record.Progress
+	b.hasRoom.Broadcast()
 
 	delay := now.Sub(record.readyTime)
 	b.service.metrics.recordCommit(header, delay)

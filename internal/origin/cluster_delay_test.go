@@ -53,7 +53,7 @@ func (c *channel) hasGap() bool {
 
 func TestEncoderThatTheClusterDisconnectsHasTimeToReturn(t *testing.T) {
 	t.Parallel()
-	pause := func(n *node) { n.ingestListener.resumeTime.Store(time.Now().Add(400 * time.Millisecond).UnixNano()) }
+	pause := func(n *node) { n.ingestListener.resumeTime.Store(time.Now().Add(700 * time.Millisecond).UnixNano()) }
 	for name, test := range map[string]struct {
 		nodeIndex int
 		fault     func(*node)

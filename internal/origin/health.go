@@ -54,6 +54,9 @@ func (h *health) restartIntervals(now time.Time) {
 func (h *health) recordFrames(byteCount int, now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if h.hasFrames && now.Before(h.lastFrameTime) {
+		now = h.lastFrameTime
+	}
 	h.intervals.RecordEvent(now, healthWindow)
 	if !h.hasFrames { // The cluster may have refused the encoder until now.
 		h.hasFrames, h.lastFrameTime = true, now

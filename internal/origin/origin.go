@@ -1,4 +1,4 @@
-// Package origin runs the broadcasts that a node writes. Each is one goroutine that passes an encoder's frames
+// Package origin runs the broadcasts that a node writes. Each passes an encoder's frames
 // through a packager into the channel log, and acknowledges them when their record is committed.
 package origin
 

@@ -44,7 +44,7 @@ type encoderInput struct {
 	err error
 }
 
-// serveEncoder runs on the connection's goroutine, and passes its input to the loop.
+// serveEncoder packages the connection's input on its own goroutine.
 func (b *broadcast) serveEncoder(conn *native.EncoderConn) error {
 	if conn.Hello.HostSession.EndCause != "" {
 		return b.serveSessionEnd(conn)
@@ -54,10 +54,15 @@ func (b *broadcast) serveEncoder(conn *native.EncoderConn) error {
 	}
 	for {
 		input, err := conn.Receive()
-		select {
-		case b.inputs <- encoderInput{Input: input, conn: conn, arrivalTime: b.time(), err: err}:
-		case <-b.writer.Done():
-			return errBroadcastStopped
+		arrivalTime := b.time()
+		if err := b.call(func() error {
+			for len(b.uncommitted) >= maxUncommittedCount && !b.isStopped {
+				b.hasRoom.Wait()
+			}
+			b.handleInput(&encoderInput{Input: input, conn: conn, arrivalTime: arrivalTime, err: err})
+			return nil
+		}); err != nil {
+			return err
 		}
 		if _, isRefusal := errors.AsType[*native.Refusal](err); isRefusal {
 			return err
@@ -190,7 +195,7 @@ func (b *broadcast) addBatch(batch *native.Batch, now time.Time) error {
 	b.packager.SetSourceDelay(batch.SourceDelay, b.session.conn.Hello.HasDates)
 	b.packager.RecordBatch(batch.Frames, batch.Age, now)
 	if len(batch.Frames) > 0 {
-		b.health.recordFrames(size, now)
+		b.health.recordFrames(size, now.Add(-min(batch.Age, native.MaxHoldDuration)))
 		b.service.metrics.ingestBytes.Add(float64(size))
 	}
 	for index := range batch.Frames {
@@ -244,13 +249,18 @@ func (b *broadcast) confirmFinishIfCommitted() {
 
 func (b *broadcast) acknowledgeRecord(header *media.Header, progress packager.Progress) {
 	if conn := b.session.conn; conn != nil && conn.Hello.SessionID == progress.SessionID {
-		conn.Acknowledge(native.Acknowledgement{
+		acknowledgement := native.Acknowledgement{
 			NextEntry: progress.NextEntry,
 			Timeline:  header.Timeline,
 			Position:  header.Position,
 			StartTime: progress.StartTime,
 			EndTime:   progress.EndTime,
-		})
+		}
+		// A burst would be late on a host's own uplink, which matters unless nobody watches or CPU time is the greater need.
+		if len(b.uncommitted) == 0 && (conn.Hello.HasDates || !b.writer.IsUrgent()) {
+			acknowledgement.HoldDuration = b.packager.PredictPartDuration()
+		}
+		conn.Acknowledge(acknowledgement)
 	}
 	b.confirmFinishIfCommitted()
 }

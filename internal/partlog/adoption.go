@@ -25,6 +25,9 @@ func (n *Node) adoptAbandonedChannels() {
 // isAbandoned reports whether it is this node's turn to query the writer. Members go first, since they hold the window.
 func (c *channel) isAbandoned() bool {
 	n, writer := c.node, c.state.Members[0]
+	if !c.state.IsClosing {
+		c.writerSeenAt = max(c.writerSeenAt, c.findWriterWorkedAt())
+	}
 	silence := n.measureSilence(c.writerSeenAt)
 	if rank := slices.IndexFunc(c.state.Members, n.self.isSameProcess); rank >= 0 {
 		delay := adoptionDelay

@@ -18,7 +18,9 @@ type barrierState struct {
 	probedAt time.Duration
 	// confirmedAt is the start of the last round that a quorum confirmed.
 	confirmedAt time.Duration
-	// idleAt is the last time at which a suspended writer has omitted a round. Silence before it says nothing about the members.
+	// omittedAt is the last time at which a suspended writer has omitted a round. Silence before it says nothing about the members.
+	omittedAt time.Duration
+	// idleAt is omittedAt, or a later time until which a quorum was covered.
 	idleAt   time.Duration
 	barriers []barrier
 	// barrierAt is the arrival of the last barrier.
@@ -114,6 +116,9 @@ func (w *Writer) startRound() {
 	w.probedAt = w.node.readClock()
 	status, viewerCount := w.probeStatus(), w.channel.roundViewerCount()
 	for _, f := range w.listProbedFollowers() {
+		if p := w.node.peersByName[f.Name]; p != nil && status == StatusOK {
+			p.probedAt = w.probedAt
+		}
 		w.sendToFollower(f, &Message{Type: TypeProbe, Status: status, ViewerCount: viewerCount, Probe: Probe{Round: w.round, SentAt: w.probedAt}})
 	}
 }
@@ -147,9 +152,14 @@ func (w *Writer) tickBarriers() {
 		expiredCount++
 	}
 	w.failBarriers(expiredCount)
-	if w.mayOmitRound() {
-		w.idleAt = now
-	} else if now-w.probedAt >= w.node.getRetryInterval() {
+	switch {
+	case w.mayOmitRound():
+		w.idleAt, w.omittedAt = now, now
+	case !w.isSuspended && w.updateCoverage():
+		if w.isCoveredRoundDue() {
+			w.startRound()
+		}
+	case now-w.probedAt >= w.node.getRetryInterval():
 		if w.startRound(); !w.isSuspended {
 			w.renewLease()
 		}

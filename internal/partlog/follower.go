@@ -24,6 +24,8 @@ type follower struct {
 	knownDiscontinuityCount uint64
 	// confirmed is the latest probe that the member answered unsealed.
 	confirmed Probe
+	// coveredAt is when the newest request was sent that the member's node has answered since, for any channel.
+	coveredAt time.Duration
 	// firstReplicaID identifies a replica that answered before the member could have forgotten a seal, or is 0.
 	firstReplicaID uint64
 	// hasFirstReplica reports that the same replica has answered confirmed.
@@ -155,7 +157,7 @@ func (w *Writer) trimQueue() {
 
 // measureSilence returns the age of the last probe that the member confirmed, or 0 if it is only slow.
 func (w *Writer) measureSilence(f *follower) time.Duration {
-	silence := w.node.measureSilence(max(f.confirmed.SentAt, w.openedAt, w.idleAt))
+	silence := w.node.measureSilence(max(f.confirmed.SentAt, f.coveredAt, w.openedAt, w.omittedAt))
 	if silence > probeInterval && w.node.isSlowButAlive(w.node.peersByName[f.Name]) {
 		return 0
 	}

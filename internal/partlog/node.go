@@ -74,6 +74,8 @@ type Node struct {
 	shedding    shedding
 	tickedAt    time.Duration
 	pingedAt    time.Duration
+	// probedAt is the last tick at which covered writers could probe.
+	probedAt time.Duration
 	// answeredPingAt is when the newest ping that any peer has answered was sent.
 	answeredPingAt time.Duration
 	// massFailureAt is when many peers were last seen to fail together.
@@ -110,6 +112,9 @@ func (n *Node) Tick() {
 	}
 	n.tickedAt = now
 	n.observeOverdueSample()
+	if now-n.probedAt >= n.getRetryInterval()-TickInterval/2 {
+		n.probedAt = now
+	}
 	if now-n.pingedAt >= pingInterval {
 		n.pingedAt = now
 		n.pingPeers()

@@ -36,6 +36,8 @@ type peer struct {
 	sampledAt        time.Duration
 	// answeredUpTo is when the newest request that the peer has answered was sent, and progressAt when that answer arrived.
 	answeredUpTo, progressAt time.Duration
+	// probedAt is when a working writer of this node last probed the peer, and workedAt when such a probe of the peer's last arrived.
+	probedAt, workedAt time.Duration
 	// queueDelay is the peer's Node.GetQueueDelay.
 	queueDelay       time.Duration
 	isEligibleWriter bool
@@ -188,6 +190,9 @@ func (n *Node) observeSender(message *Message) {
 		return
 	}
 	p.health, p.queueDelay = message.Health, message.QueueDelay
+	if message.Type == TypeProbe && message.Status == StatusOK {
+		p.workedAt = n.readClock()
+	}
 	if message.Type == TypePong || message.Type == TypeAcknowledge && message.Probe.Round != 0 {
 		p.observeAnswer(message.Probe.SentAt, n.readClock())
 	}

@@ -86,7 +86,7 @@ func (c *channel) handleWitnessQuery(request *Message) {
 	if p := c.node.peersByName[c.state.WriterName()]; p != nil && !p.isDisconnected {
 		maxAge += calculateAllowance(p.queueDelay)
 	}
-	if r := c.replica; r != nil && !r.isSealed && c.node.readClock()-r.writerWorkedAt < maxAge {
+	if c.node.readClock()-c.findWriterWorkedAt() < maxAge {
 		response.Status = StatusOK
 	}
 	c.node.reply(request, response)

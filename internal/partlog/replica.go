@@ -23,8 +23,10 @@ type replica struct {
 	tail []*media.Record
 	// writerWorkedAt is the arrival of the last probe of a writer that had a quorum.
 	writerWorkedAt time.Duration
-	isSealed       bool
-	isFailed       bool
+	// isWriterWorking reports that no later probe has said otherwise.
+	isWriterWorking bool
+	isSealed        bool
+	isFailed        bool
 }
 
 // report is what a takeover learns from a sealed member.
@@ -94,8 +96,10 @@ func (c *channel) handleAppend(request *Message) {
 
 func (c *channel) handleProbe(request *Message) {
 	if r := c.admitWriterRequest(request); r != nil {
-		if request.Type == TypeProbe && request.Status == StatusOK {
-			r.writerWorkedAt = c.node.readClock()
+		if request.Type == TypeProbe {
+			if r.isWriterWorking = request.Status == StatusOK; r.isWriterWorking {
+				r.writerWorkedAt = c.node.readClock()
+			}
 		}
 		c.node.reply(request, r.buildAcknowledgement(request.Probe))
 	}

@@ -54,8 +54,15 @@ func (c *channel) observeViewerCount(count int) {
 // ObserveViewerCount passes the number of viewers for whom the fan-out tree asks this node about a channel.
 func (n *Node) ObserveViewerCount(channelName string, count int) {
 	if c := n.channelsByName[channelName]; c != nil {
-		c.observeViewerCount(count)
+		if c.observeViewerCount(count); count > 0 && c.writer != nil {
+			c.writer.viewedAt = n.tickedAt
+		}
 	}
+}
+
+// HasViewers reports whether the channel has had a viewer lately, or the writer is too new to know.
+func (w *Writer) HasViewers() bool {
+	return w.node.tickedAt-max(w.viewedAt, w.openedAt) < ProgressTimeout
 }
 
 // compareAudiences puts the larger audience first. The seed keeps the order of equal ones stable.

@@ -28,7 +28,7 @@ func AppendCaptions(triplets []byte, codec media.VideoCodec, unit []byte) []byte
 	const headerSize, countMask, validFlag = 2, 0x1f, 0x04
 	// A unit can hold other registered user data before the captions, so the search is for their prefix.
 	isSEI := codec == media.VideoH264 && avc.UnitType(unit) == h264.NALUTypeSEI || codec == media.VideoH265 && readHEVCUnitType(unit) == h265.NALUType_PREFIX_SEI_NUT
-	if !isSEI {
+	if !isSEI || codec == media.VideoH264 && !bytes.Contains(skipOtherSEIMessage(unit[1:]), []byte(captionPrefix)) {
 		return triplets
 	}
 	_, data, _ := bytes.Cut(h264.EmulationPreventionRemove(unit), []byte(captionPrefix))
@@ -42,6 +42,20 @@ func AppendCaptions(triplets []byte, codec media.VideoCodec, unit []byte) []byte
 		}
 	}
 	return triplets
+}
+
+// skipOtherSEIMessage omits the first of messages unless it is registered user data. If that one has emulation prevention bytes, as many
+// of its bytes remain. captionPrefix never has any.
+func skipOtherSEIMessage(messages []byte) []byte {
+	const extensionByte = 0xff
+	if len(messages) == 0 || messages[0] == registeredUserDataType || messages[0] == extensionByte {
+		return messages
+	}
+	size := 0
+	for messages = messages[1:]; len(messages) > 0 && messages[0] == extensionByte; messages = messages[1:] {
+		size += extensionByte
+	}
+	return messages[min(size, len(messages)):]
 }
 
 // HasPrimaryCaptions reports whether an H.264 access unit with length prefixes has CEA-608 data of the first field other than

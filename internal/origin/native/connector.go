@@ -306,7 +306,7 @@ func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 	hello := Hello{
 		Channel: config.Channel, StreamKey: config.StreamKey, SessionID: config.SessionID, Attempt: c.attempt,
 		Format: config.Format, Identity: c.publisher.GetIdentity(), IsEndRequest: config.isEndRequest,
-		HasDates: config.HasDates, silenceTimeout: c.retry.timeout, acceptsNotices: true,
+		HasDates: config.HasDates, silenceTimeout: c.retry.timeout, acceptsNotices: true, awaitsAcknowledgements: true,
 	}
 	if !config.OpenTime.IsZero() {
 		hello.ConnectionAge = time.Since(config.OpenTime)
@@ -342,6 +342,7 @@ func (c *connector) handleMessage(conn *wire.Conn, message wire.Message) error {
 			c.publisher.handleAcknowledgement(acknowledgement)
 			c.retry.recordAcknowledgement(conn.TakeLongestSilence())
 			conn.SetSilenceTimeout(c.retry.getTimeout())
+			conn.ExtendNextSilence(acknowledgedSilenceExtension)
 		}
 		return err
 	case typeNotice:

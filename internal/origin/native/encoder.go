@@ -121,7 +121,14 @@ func (c *EncoderConn) Accept(acceptance Acceptance) {
 
 // Acknowledge reports a committed record.
 func (c *EncoderConn) Acknowledge(acknowledgement Acknowledgement) {
-	_ = c.conn.Send(typeAcknowledgement, acknowledgement.marshal())
+	_ = c.writeAcknowledgement(acknowledgement.marshal())
+}
+
+func (c *EncoderConn) writeAcknowledgement(body []byte) error {
+	if c.Hello.awaitsAcknowledgements {
+		return c.conn.WriteBeforeSilence(acknowledgedHeartbeatExtension, typeAcknowledgement, body)
+	}
+	return c.conn.WriteBeforeSilence(0, typeAcknowledgement, body)
 }
 
 // ConfirmFinish answers a request to finish, and closes the connection.
@@ -162,15 +169,19 @@ func (c *EncoderConn) copyMessages(ctx context.Context, peerAddress, service str
 	defer writer.Close()
 	defer context.AfterFunc(ctx, writer.Close)()
 	hello := c.Hello
-	hello.forwardingDelay = c.MeasureHelloDelay()
+	hello.forwardingDelay, hello.awaitsAcknowledgements = c.MeasureHelloDelay(), true
 	_ = writer.Send(typeHello, hello.marshal()) // ReceiveAll returns the failure.
 	go func() {
 		defer writer.FlushAndClose(lingerTimeout)
 		c.forwardInput(writer)
 	}()
 	_ = writer.ReceiveAll(func(message wire.Message) error {
-		if message.Type == typeNotice {
+		switch message.Type {
+		case typeNotice:
 			return c.forwardNotice(writer, message.Body)
+		case typeAcknowledgement:
+			writer.ExtendNextSilence(acknowledgedSilenceExtension)
+			return c.writeAcknowledgement(message.Body)
 		}
 		return c.conn.Send(message.Type, message.Body)
 	})

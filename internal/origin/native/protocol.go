@@ -42,6 +42,10 @@ const (
 	// writerHeartbeatInterval lets an encoder detect a paused or partitioned writer within minSilenceTimeout.
 	writerHeartbeatInterval = 50 * time.Millisecond
 	minSilenceTimeout       = 300 * time.Millisecond
+	// Acknowledgements take the place of heartbeats. After one, the next heartbeat waits until the next acknowledgement is overdue, and
+	// the encoder waits for 430 ms. With heartbeats throughout, it would notice a pause up to 450 ms after the acknowledgement.
+	acknowledgedHeartbeatExtension = media.PartTarget + 25*time.Millisecond - writerHeartbeatInterval
+	acknowledgedSilenceExtension   = 130 * time.Millisecond
 	// An origin closes a silent encoder's connection only to release it, so this need not be short.
 	encoderSilenceTimeout = 3 * time.Second
 
@@ -84,6 +88,8 @@ type Hello struct {
 	silenceTimeout time.Duration
 	// acceptsNotices reports that the encoder knows typeNotice and ReasonSuspended.
 	acceptsNotices bool
+	// awaitsAcknowledgements reports that the encoder applies acknowledgedSilenceExtension.
+	awaitsAcknowledgements bool
 }
 
 // Acceptance is the writer's answer to a Hello.
@@ -115,6 +121,8 @@ type Acknowledgement struct {
 	// absent. The two are equal for a gap. Frames that no record covers were dropped.
 	StartTime int64
 	EndTime   int64
+	// HoldDuration, unless it is 0, is that of the next part in ticks. The encoder may hold the frames that cannot complete it.
+	HoldDuration int64
 }
 
 func (h *Hello) marshal() []byte {
@@ -140,6 +148,7 @@ func (h *Hello) visitExtension(f *codec.Fields) {
 	f.Bool(1, &h.acceptsNotices)
 	f.Message(2, h.HostSession.VisitFields)
 	f.Duration(3, &h.forwardingDelay, time.Microsecond)
+	f.Bool(4, &h.awaitsAcknowledgements)
 }
 
 func unmarshalHello(body []byte) (Hello, error) {
@@ -208,6 +217,7 @@ func (a *Acknowledgement) marshal() []byte {
 	a.Position.Encode(&encoder)
 	encoder.Int(a.StartTime)
 	encoder.Int(a.EndTime)
+	encoder.Int(a.HoldDuration)
 	return encoder.Buffer
 }
 
@@ -219,6 +229,9 @@ func unmarshalAcknowledgement(body []byte) (Acknowledgement, error) {
 		Position:  media.DecodePosition(decoder),
 		StartTime: decoder.Int(),
 		EndTime:   decoder.Int(),
+	}
+	if decoder.HasMore() {
+		acknowledgement.HoldDuration = decoder.Int()
 	}
 	return acknowledgement, decoder.Err()
 }

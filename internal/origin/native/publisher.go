@@ -88,6 +88,7 @@ type Publisher struct {
 	identity     Identity
 	// replayTimer is set while batches wait for the replay's pace.
 	replayTimer *time.Timer
+	hold        frameHold
 	statistics  PublisherStatistics
 	sourceDelay media.SourceDelay
 }
@@ -179,7 +180,7 @@ func (p *Publisher) writeBatch(batch Batch) error {
 			p.conn.Close()
 		}
 	} else {
-		p.sendUnsent()
+		p.holdOrSend(&batch)
 	}
 	return nil
 }
@@ -192,8 +193,9 @@ func (p *Publisher) sendUnsent() {
 	}
 	due, delay := p.backlog.takeDueBatches(time.Now())
 	for index := range due {
-		_ = p.conn.Send(typeBatch, due[index].marshal()...)
+		_ = p.conn.Queue(typeBatch, due[index].marshal()...)
 	}
+	p.conn.Flush()
 	if delay > 0 {
 		p.replayTimer = time.AfterFunc(delay, p.continueReplay)
 	} else if p.finishBody != nil && !p.isFinishSent {
@@ -297,7 +299,7 @@ func (p *Publisher) attachConnection(conn *wire.Conn, address string, acceptance
 	p.identity.BroadcastID = cmp.Or(acceptance.BroadcastID, p.identity.BroadcastID)
 	p.backlog.prepareReplay(acceptance, replayAge, time.Now())
 	p.conn, p.statistics.Address, p.isFinishSent = conn, address, false
-	p.sendUnsent()
+	p.endHold()
 	if p.statistics.ConnectionCount++; p.statistics.ConnectionCount == 1 {
 		close(p.firstAcceptance)
 	}
@@ -318,6 +320,7 @@ func (p *Publisher) handleAcknowledgement(acknowledgement Acknowledgement) {
 		p.identity.CommittedSequence, p.statistics.PartCommitTime = acknowledgement.Position.Sequence, time.Now()
 	}
 	p.backlog.release(acknowledgement.NextEntry)
+	p.hold.startTime, p.hold.endTime = acknowledgement.EndTime, acknowledgement.EndTime+acknowledgement.HoldDuration
 	p.mutex.Unlock()
 	if p.config.OnAcknowledgement != nil {
 		p.config.OnAcknowledgement(acknowledgement)

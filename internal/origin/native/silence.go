@@ -55,7 +55,10 @@ func (c *EncoderConn) forwardInput(writer *wire.Conn) {
 	c.conn.SetMaxMessageSize(maxMessageSize)
 	err := c.conn.ReceiveAll(func(message wire.Message) error {
 		timer.Reset(silenceReportDelay)
-		_ = writer.Send(message.Type, message.Body) // Reading continues, so that a last message is not lost.
+		_ = writer.Queue(message.Type, message.Body) // Reading continues, so that a last message is not lost.
+		if !c.conn.HasBufferedMessage() {
+			writer.Flush()
+		}
 		return nil
 	})
 	if c.hasHostLeft(err) {

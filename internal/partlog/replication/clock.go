@@ -18,8 +18,8 @@ func newClock(readBootTime func() time.Duration) *clock {
 }
 
 func (c *clock) readUptime() time.Duration {
-	now := time.Now()
-	return now.Sub(c.startedAt) + c.suspensions.ReadHistory(now).TotalDuration
+	elapsed := time.Since(c.startedAt) // Unlike time.Now, it reads only one clock.
+	return elapsed + c.suspensions.ReadHistory(c.startedAt.Add(elapsed)).TotalDuration
 }
 
 // convertToUptime returns the uptime at a past time. It is unknown for the zero time, and for one before the last suspension.

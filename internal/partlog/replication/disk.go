@@ -138,7 +138,8 @@ func (d *disk) writeBatch(first diskWrite) {
 	} else {
 		d.writeErr.Store(nil)
 	}
-	d.service.post(func() {
+	d.service.metrics.syncSeconds.Observe(time.Since(startedAt).Seconds())
+	d.service.run(func() {
 		d.reportSpace()
 		for _, write := range batch {
 			if store.HasPayload(write.entry) {
@@ -148,7 +149,6 @@ func (d *disk) writeBatch(first diskWrite) {
 			}
 		}
 	})
-	d.service.metrics.syncSeconds.Observe(time.Since(startedAt).Seconds())
 	d.service.metrics.writtenBytes.Add(float64(size))
 	d.reportError("write", err)
 }

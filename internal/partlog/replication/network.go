@@ -34,25 +34,32 @@ type peerLinks struct {
 // RegisterServices adds the log's service to the node's peer port.
 func (s *Service) RegisterServices(server *wire.Server) {
 	server.Handle(serviceName, listenOptions, func(conn *wire.Conn) {
-		err := conn.ReceiveAll(s.receiveMessage)
+		var batch []*partlog.Message
+		err := conn.ReceiveAll(func(received wire.Message) error {
+			// Decoding in the connection's goroutine keeps checksums out of the loop.
+			message, err := partlog.UnmarshalMessage(partlog.MessageType(received.Type), received.Body)
+			if err != nil {
+				s.config.Logger.Warn("closing a log connection", "error", err)
+				return err
+			}
+			if batch = append(batch, message); !conn.HasBufferedMessage() {
+				messages := batch
+				batch = nil
+				s.run(func() { s.receiveMessages(messages) })
+			}
+			return nil
+		})
 		s.config.Logger.Debug("log connection closed", "error", err)
 	})
 }
 
-// receiveMessage decodes and verifies a message in the connection's goroutine, which keeps checksums out of the loop.
-func (s *Service) receiveMessage(received wire.Message) error {
-	message, err := partlog.UnmarshalMessage(partlog.MessageType(received.Type), received.Body)
-	if err != nil {
-		s.config.Logger.Warn("closing a log connection", "error", err)
-		return err
-	}
-	s.post(func() {
-		if links := s.links[message.Sender.Name]; links != nil && message.Type == partlog.TypePong {
-			links.heardAt = time.Now()
+func (s *Service) receiveMessages(messages []*partlog.Message) {
+	for _, message := range messages {
+		if message.Type == partlog.TypePong && s.links[message.Sender.Name] != nil {
+			s.links[message.Sender.Name].heardAt = time.Now()
 		}
 		s.node.Receive(message)
-	})
-	return nil
+	}
 }
 
 // refreshOrigins applies a change of the directory to the links and to the node.
@@ -106,7 +113,10 @@ func (s *Service) sendToPeer(links *peerLinks, message *partlog.Message) {
 	}
 	links.isUsed[lane] = true
 	fields, payload := message.Marshal()
-	links.lanes[lane].Send(wire.MessageType(message.Type), fields, payload)
+	link := links.lanes[lane]
+	if link.Queue(wire.MessageType(message.Type), fields, payload); !slices.Contains(s.unflushedLinks, link) {
+		s.unflushedLinks = append(s.unflushedLinks, link)
+	}
 }
 
 func (s *Service) newLink(origin topology.Node, lane partlog.Lane) *wire.Link {

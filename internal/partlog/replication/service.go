@@ -1,6 +1,6 @@
 // Package replication runs the channel log protocol of package partlog on sockets, a disk and etcd.
 //
-// One goroutine owns the partlog.Node. Every other goroutine posts functions to it, and none of its work blocks.
+// The partlog.Node belongs to a loop, which runs one task at a time. No task blocks.
 package replication
 
 import (
@@ -69,9 +69,8 @@ type Service struct {
 	clock   *clock
 	metrics *metrics
 	disk    *disk
-	tasks   chan func()
-	// barriers is separate from tasks, so that no backlog of messages delays or drops a barrier.
-	barriers      chan func()
+	loop
+	appends       appendQueue
 	queueDelay    queueDelayWatchers
 	stopped       chan struct{}
 	watchedStates *metadata.Selection[partlog.State]
@@ -90,8 +89,6 @@ type Service struct {
 	writers  map[*partlog.Writer]*Writer
 	origins  []topology.Node
 	links    map[string]*peerLinks
-	// deferred holds the work that the loop gives itself, which must not wait for space in tasks.
-	deferred []func()
 }
 
 // New opens the store. Run must follow, and closes it.
@@ -103,8 +100,7 @@ func New(config Config) (*Service, error) {
 		config:           config,
 		clock:            newClock(config.ReadBootTime),
 		metrics:          newMetrics(config.Registerer),
-		tasks:            make(chan func(), maxTaskCount),
-		barriers:         make(chan func(), maxTaskCount),
+		loop:             loop{tasks: make(chan func(), maxTaskCount), barriers: make(chan func(), maxTaskCount)},
 		stopped:          make(chan struct{}),
 		stateChanges:     map[string]metadata.Entry[partlog.State]{},
 		broadcastChanges: map[string]bool{},
@@ -154,34 +150,6 @@ func (s *Service) Run(ctx context.Context, sink Sink, onWriter func(*Writer)) {
 	tasks.Wait()
 }
 
-func (s *Service) runLoop(ctx context.Context) {
-	ticker := time.NewTicker(partlog.TickInterval)
-	defer ticker.Stop()
-	idleTicker := time.NewTicker(partlog.HoldDownPeriod)
-	defer idleTicker.Stop()
-	s.tick()
-	for {
-		for index := 0; index < len(s.deferred); index++ {
-			s.deferred[index]()
-		}
-		s.deferred = slices.Delete(s.deferred, 0, len(s.deferred))
-		select {
-		case <-ctx.Done():
-			return
-		case task := <-s.tasks:
-			task()
-		case task := <-s.barriers:
-			task()
-		case <-s.hasChanges:
-			s.observeChanges()
-		case <-ticker.C:
-			s.tick()
-		case <-idleTicker.C:
-			s.closeIdleLinks()
-		}
-	}
-}
-
 func (s *Service) tick() {
 	// The times are read first: they cover the changes that were queued before them.
 	statesConfirmedAt, broadcastsConfirmedAt := s.watchedStates.ConfirmationTime(), s.config.Broadcasts.ConfirmationTime()
@@ -194,31 +162,10 @@ func (s *Service) tick() {
 		s.node.ConfirmBroadcasts(uptime)
 	}
 	s.node.Tick()
+	s.runAppends()
 	s.disk.reportBlockedWrite()
 	s.metrics.setChannelCounts(s.node.CountChannels())
 	s.metrics.suspendedChannels.Set(float64(s.node.CountSuspendedChannels()))
-}
-
-// post runs task in the loop, unless the service has stopped. The loop itself must not call it.
-func (s *Service) post(task func()) {
-	select {
-	case s.tasks <- task:
-	case <-s.stopped:
-	}
-}
-
-// callInLoop runs start in the loop, and waits for the one result that start or a later task delivers.
-func callInLoop[T any](ctx context.Context, s *Service, start func(deliver func(T))) (result T, err error) {
-	results := make(chan T, 1)
-	s.post(func() { start(func(result T) { results <- result }) })
-	select {
-	case result = <-results:
-		return result, nil
-	case <-ctx.Done():
-		return result, ctx.Err()
-	case <-s.stopped:
-		return result, ErrStopped
-	}
 }
 
 func (s *Service) queueState(entry metadata.Entry[partlog.State], revision int64) {
@@ -260,7 +207,7 @@ func (s *Service) observeChanges() {
 // Confirm implements fanout.Source.
 func (s *Service) Confirm(channels []string, reply func(channel string, confirmation partlog.Confirmation)) {
 	channels = slices.Clone(channels)
-	s.postBarrierTask(func() {
+	s.runBarrierTask(func() {
 		for _, name := range channels {
 			s.node.Confirm(name, func(confirmation partlog.Confirmation) {
 				if confirmation.Status == partlog.BarrierUnavailable {
@@ -274,19 +221,11 @@ func (s *Service) Confirm(channels []string, reply func(channel string, confirma
 
 // ObserveViewerCounts implements fanout.Source.
 func (s *Service) ObserveViewerCounts(channels []string, counts []int) {
-	s.postBarrierTask(func() {
+	s.runBarrierTask(func() {
 		for index, name := range channels {
 			s.node.ObserveViewerCount(name, counts[index])
 		}
 	})
-}
-
-func (s *Service) postBarrierTask(task func()) {
-	select {
-	case s.barriers <- task:
-	default:
-		s.metrics.overflows.WithLabelValues("barriers").Inc()
-	}
 }
 
 // RequestPayload implements fanout.Source.

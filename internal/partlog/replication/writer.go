@@ -24,15 +24,17 @@ type Writer struct {
 	log       *partlog.Writer
 	nextIndex uint64
 	// uncommittedCount is decremented after the send to committed, so the two never undercount the backlog.
-	uncommittedCount  atomic.Int64
-	committed         chan *media.Header
-	stalled           chan struct{}
-	isSuspended       atomic.Bool
-	suspensionChanges chan struct{}
-	done              chan struct{}
-	err               error
-	newestLoaded      atomic.Pointer[media.Header]
-	unrecordedEvents  atomic.Pointer[[]media.Event]
+	uncommittedCount atomic.Int64
+	committed        chan *media.Header
+	stalled          chan struct{}
+	isSuspended      atomic.Bool
+	// isWatched and isUrgent are as of the last commit.
+	isWatched, isUrgent atomic.Bool
+	suspensionChanges   chan struct{}
+	done                chan struct{}
+	err                 error
+	newestLoaded        atomic.Pointer[media.Header]
+	unrecordedEvents    atomic.Pointer[[]media.Event]
 }
 
 // Append sets the record's Timeline, Index and Events and starts its replication, without waiting for it. The record is
@@ -49,9 +51,12 @@ func (w *Writer) Append(record *media.Record) error {
 	record.Timeline, record.Index = w.Timeline, w.nextIndex
 	w.nextIndex++
 	w.uncommittedCount.Add(1)
-	w.service.post(func() { w.log.Append(record) })
+	w.service.queueAppend(pendingAppend{w.log, record}, w.isWatched.Load())
 	return nil
 }
+
+// IsUrgent reports that viewers wait for the records, and that the node has the CPU time to handle each frame as it arrives.
+func (w *Writer) IsUrgent() bool { return w.isUrgent.Load() }
 
 // Committed delivers the header of each appended record, in order, once two nodes store it.
 func (w *Writer) Committed() <-chan *media.Header { return w.committed }

@@ -16,6 +16,7 @@ func forEachSettledWorld(t *testing.T, test func(w *world, c *channel)) {
 		w := startFaultlessWorld(seed)
 		w.runUntil(12 * time.Second)
 		c := w.channels[0]
+		w.runUntilTrue(time.Second, "the end of a takeover", func() bool { return !c.state.IsClosing })
 		machines := map[string]bool{}
 		for _, h := range w.hosts {
 			machines[h.identity.Machine] = true

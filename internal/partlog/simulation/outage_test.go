@@ -116,7 +116,11 @@ func TestWriterOfTwoStoresLeavesItsSlowOrBlockedDisk(t *testing.T) {
 			h.capacity = 1
 		}
 		c.restartAllNodes()
-		w.runUntil(w.now + 15*time.Second)
+		w.runUntil(w.now + 5*time.Second)
+		if members := c.listMembers(); len(members) == 3 {
+			members[2].kill(true)
+		}
+		w.runUntil(w.now + 10*time.Second)
 		if len(c.state.Members) == 2 {
 			c.listMembers()[0].syncDelay = choose(w, []time.Duration{1800 * time.Millisecond, time.Hour})
 			c.requireTimelyCommitsAfter(3 * time.Second)

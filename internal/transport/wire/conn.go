@@ -11,9 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -58,20 +58,24 @@ type Conn struct {
 
 	options Options
 	// established is closed once transport and reader are set.
-	established chan struct{}
-	transport   *transport
-	reader      *bufio.Reader
-	wakeWriter  chan struct{}
-	done        chan struct{}
-	// heartbeatInterval replaces that of options, unless it is 0.
-	heartbeatInterval atomic.Int64
+	established    chan struct{}
+	transport      *transport
+	reader         *bufio.Reader
+	wakeWriter     chan struct{}
+	done           chan struct{}
+	heartbeatTimer *time.Timer
+	// batch belongs to the goroutine that writes.
+	batch sendQueue
 
 	mutex       sync.Mutex
 	queue       sendQueue
 	queuedBytes int
+	writer      writerState
 	isFinishing bool
 	err         error
 	heartbeats  heartbeatHistory
+	// heartbeatExtension applies after the last queued message.
+	heartbeatExtension time.Duration
 }
 
 // NewConn runs the message protocol on an established connection, which it then owns.
@@ -102,6 +106,8 @@ func (c *Conn) establish(transport *transport) {
 	transport.silenceTimeout = c.options.SilenceTimeout
 	c.transport = transport
 	c.reader = bufio.NewReaderSize(transport, readBufferSize)
+	c.heartbeatTimer = time.NewTimer(math.MaxInt64)
+	c.restartHeartbeatTimer(0)
 	close(c.established)
 	go c.runWriter()
 }
@@ -116,16 +122,30 @@ func (c *Conn) Send(messageType MessageType, slices ...[]byte) error {
 func (c *Conn) SendShared(bufferSize int, messageType MessageType, slices ...[]byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	err := c.queueLocked(bufferSize, messageType, slices)
+	if err == nil {
+		c.signalWriter()
+	}
+	return err
+}
+
+// Queue is Send, except that the message may wait for the next Flush. Many messages thus share one system call.
+func (c *Conn) Queue(messageType MessageType, slices ...[]byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queueLocked(0, messageType, slices)
+}
+
+func (c *Conn) queueLocked(bufferSize int, messageType MessageType, slices [][]byte) error {
 	if c.err != nil {
 		return c.err
 	}
+	c.heartbeatExtension = 0
 	c.queuedBytes += max(c.queue.add(messageType, slices), bufferSize)
 	if c.queuedBytes > c.options.MaxQueuedBytes {
 		c.closeLocked(fmt.Errorf("%w: %d bytes queued, limit %d", ErrQueueOverflow, c.queuedBytes, c.options.MaxQueuedBytes))
-		return c.err
 	}
-	c.signalWriter()
-	return nil
+	return c.err
 }
 
 // Receive returns the next message other than a heartbeat. Any error closes the connection.
@@ -162,6 +182,14 @@ func (c *Conn) ReceiveAll(handle func(Message) error) error {
 	}
 }
 
+// HasBufferedMessage reports whether the next Receive returns a message without reading the socket. It has the conditions of
+// SetSilenceTimeout.
+func (c *Conn) HasBufferedMessage() bool {
+	buffered, _ := c.reader.Peek(c.reader.Buffered())
+	return len(buffered) >= prefixSize && MessageType(buffered[4]) != typeHeartbeat &&
+		int64(binary.BigEndian.Uint32(buffered)) <= int64(len(buffered)-prefixSize)
+}
+
 func (c *Conn) readMessage() (Message, error) {
 	prefix, err := c.reader.Peek(prefixSize)
 	if err != nil {
@@ -185,11 +213,6 @@ func (c *Conn) SetMaxMessageSize(size int) { c.options.MaxMessageSize = size }
 // SetSilenceTimeout changes a nonzero Options.SilenceTimeout. Only the goroutine that calls Receive may call it, and
 // only after a message has arrived.
 func (c *Conn) SetSilenceTimeout(timeout time.Duration) { c.transport.silenceTimeout = timeout }
-
-// SetHeartbeatInterval changes a nonzero Options.HeartbeatInterval, from the next write on. It is safe for concurrent use.
-func (c *Conn) SetHeartbeatInterval(interval time.Duration) {
-	c.heartbeatInterval.Store(int64(interval))
-}
 
 // TakeLongestSilence returns the longest wait for a byte since the previous call. It has the conditions of
 // SetSilenceTimeout.

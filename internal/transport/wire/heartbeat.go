@@ -1,9 +1,6 @@
 package wire
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
 	// missedHeartbeatCount intervals without a write come close to a peer's silence timeout.
@@ -14,22 +11,22 @@ const (
 
 // heartbeatHistory shows whether this end has been silent, as when its process was paused.
 type heartbeatHistory struct {
-	// writeTime is that of the last write or of the close. interval is the heartbeat interval then, or 0.
-	writeTime time.Time
-	interval  time.Duration
-	// lateWriteTime is the last writeTime that ended missedHeartbeatCount intervals without a write.
+	// writeTime is that of the last write or of the close, and maxSilence the time after it in which a write is expected, or 0.
+	writeTime  time.Time
+	maxSilence time.Duration
+	// lateWriteTime is the last writeTime that exceeded maxSilence.
 	lateWriteTime time.Time
 }
 
 func (h *heartbeatHistory) isOverdue(now time.Time) bool {
-	return h.interval > 0 && now.Sub(h.writeTime) >= missedHeartbeatCount*h.interval
+	return h.maxSilence > 0 && now.Sub(h.writeTime) >= h.maxSilence
 }
 
-func (h *heartbeatHistory) recordWrite(now time.Time, interval time.Duration) {
+func (h *heartbeatHistory) recordWrite(now time.Time, maxSilence time.Duration) {
 	if h.isOverdue(now) {
 		h.lateWriteTime = now
 	}
-	h.writeTime, h.interval = now, interval
+	h.writeTime, h.maxSilence = now, maxSilence
 }
 
 // HasMissedHeartbeats reports whether this end has given its peer a reason to time out, just now or just before the close.
@@ -40,6 +37,32 @@ func (c *Conn) HasMissedHeartbeats() bool {
 	return h.isOverdue(time.Now()) || !h.lateWriteTime.IsZero() && h.writeTime.Sub(h.lateWriteTime) < maxReactionDelay
 }
 
-func (c *Conn) getHeartbeatInterval() time.Duration {
-	return cmp.Or(time.Duration(c.heartbeatInterval.Load()), c.options.HeartbeatInterval)
+// SetHeartbeatInterval changes a nonzero Options.HeartbeatInterval, from the next write on. It is safe for concurrent use.
+func (c *Conn) SetHeartbeatInterval(interval time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.options.HeartbeatInterval = interval
+}
+
+// WriteBeforeSilence is Queue and Flush, and postpones the heartbeat that follows the message by extension. The receiver must
+// answer that with ExtendNextSilence.
+func (c *Conn) WriteBeforeSilence(extension time.Duration, messageType MessageType, body []byte) error {
+	c.mutex.Lock()
+	err := c.queueLocked(0, messageType, [][]byte{body})
+	c.heartbeatExtension = extension
+	c.mutex.Unlock()
+	c.Flush()
+	return err
+}
+
+// ExtendNextSilence adds extension to the timeout of the next wait for a byte, and omits it from TakeLongestSilence. It has the
+// conditions of SetSilenceTimeout.
+func (c *Conn) ExtendNextSilence(extension time.Duration) { c.transport.silenceExtension = extension }
+
+// restartHeartbeatTimer requires the mutex.
+func (c *Conn) restartHeartbeatTimer(extension time.Duration) {
+	if interval := c.options.HeartbeatInterval; interval > 0 {
+		c.heartbeatTimer.Reset(interval + extension)
+		c.heartbeats.recordWrite(time.Now(), missedHeartbeatCount*interval+extension)
+	}
 }

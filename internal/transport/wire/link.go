@@ -20,8 +20,14 @@ type Link struct {
 	isClosed bool
 }
 
-// Send queues a message as Conn.Send does. A failure is reported through OnFailure.
+// Send is Queue and Flush.
 func (l *Link) Send(messageType MessageType, slices ...[]byte) {
+	l.Queue(messageType, slices...)
+	l.Flush()
+}
+
+// Queue queues a message as Conn.Queue does. A failure is reported through OnFailure.
+func (l *Link) Queue(messageType MessageType, slices ...[]byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {
@@ -31,7 +37,17 @@ func (l *Link) Send(messageType MessageType, slices ...[]byte) {
 		l.conn = l.Dialer.Connect(l.Address, l.Service, l.Options)
 		go l.receiveMessages(l.conn)
 	}
-	_ = l.conn.Send(messageType, slices...) // receiveMessages reports the error.
+	_ = l.conn.Queue(messageType, slices...) // receiveMessages reports the error.
+}
+
+// Flush is Conn.Flush.
+func (l *Link) Flush() {
+	l.mutex.Lock()
+	conn := l.conn
+	l.mutex.Unlock()
+	if conn != nil {
+		conn.Flush()
+	}
 }
 
 // Close closes the link permanently, without a call to OnFailure.

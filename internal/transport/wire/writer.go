@@ -3,7 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"net"
-	"time"
 )
 
 // sendQueue holds messages as the slices of one vectored write.
@@ -29,53 +28,78 @@ func (q *sendQueue) reset() {
 	q.slices, q.prefixes = q.slices[:0], q.prefixes[:0]
 }
 
+// writerState says which goroutine, if any, writes to the transport.
+type writerState uint8
+
+const (
+	writerIdle writerState = iota
+	writerInFlush
+	writerInBackground
+)
+
+// signalWriter requires the mutex. It passes the queue to runWriter, unless a write is in progress, which then does that.
 func (c *Conn) signalWriter() {
-	select {
-	case c.wakeWriter <- struct{}{}:
-	default:
+	if c.writer == writerIdle {
+		c.writer = writerInBackground
+		c.wakeWriter <- struct{}{} // runWriter has received the previous signal before it became idle.
 	}
+}
+
+// Flush starts the write of the queued messages, and never blocks. If the socket has room for them, the caller's goroutine encrypts
+// and writes them, which saves the wake-up of another thread.
+func (c *Conn) Flush() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.writer != writerIdle || len(c.queue.slices) == 0 {
+		return
+	}
+	if c.transport != nil && c.transport.socket != nil && c.queuedBytes <= maxDirectWriteSize {
+		c.writer = writerInFlush
+		c.writeQueue(c.transport.writeSlices)
+		if c.writer = writerIdle; len(c.queue.slices) == 0 && !c.isFinishing && !c.transport.socket.hasDeferredBytes() {
+			return
+		}
+	}
+	c.signalWriter()
 }
 
 // runWriter writes everything that is queued in one batch, so that the batch grows when the socket is slow.
 func (c *Conn) runWriter() {
-	heartbeatTimer := time.NewTimer(0)
-	heartbeatTimer.Stop()
-	var batch sendQueue
 	for {
-		if c.options.HeartbeatInterval > 0 {
-			heartbeatTimer.Reset(c.getHeartbeatInterval())
-		}
 		select {
 		case <-c.done:
 			return
-		case <-heartbeatTimer.C:
-			_ = c.Send(typeHeartbeat) // A failure closes c.done.
+		case <-c.heartbeatTimer.C:
+			_ = c.Queue(typeHeartbeat) // A failure closes c.done.
+			c.Flush()
 		case <-c.wakeWriter:
-			c.writeQueue(&batch)
+			c.drainQueue()
 		}
 	}
 }
 
-// writeQueue swaps the queue with the empty batch, and writes it.
-func (c *Conn) writeQueue(batch *sendQueue) {
-	c.mutex.Lock()
-	*batch, c.queue = c.queue, *batch
-	batchSize, isFinishing := c.queuedBytes, c.isFinishing
-	if c.err == nil {
-		c.heartbeats.recordWrite(time.Now(), c.getHeartbeatInterval())
-	}
-	c.mutex.Unlock()
-
-	err := c.transport.writeSlices(batch.slices)
-	batch.reset()
-
+func (c *Conn) drainQueue() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queuedBytes -= batchSize
-	switch {
-	case err != nil:
-		c.closeLocked(err)
-	case isFinishing:
+	for isEmpty := false; !isEmpty && c.err == nil; isEmpty = len(c.queue.slices) == 0 {
+		c.writeQueue(c.transport.writeSlicesAndWait)
+	}
+	if c.writer = writerIdle; c.isFinishing {
 		c.closeLocked(net.ErrClosed)
+	}
+}
+
+// writeQueue requires the mutex, and releases it during write.
+func (c *Conn) writeQueue(write func([][]byte) error) {
+	c.batch, c.queue = c.queue, c.batch
+	batchSize, extension := c.queuedBytes, c.heartbeatExtension
+	c.mutex.Unlock()
+	err := write(c.batch.slices)
+	c.batch.reset()
+	c.mutex.Lock()
+	if c.queuedBytes -= batchSize; err != nil {
+		c.closeLocked(err)
+	} else if c.err == nil {
+		c.restartHeartbeatTimer(extension)
 	}
 }
