@@ -76,6 +76,9 @@ func (p *Player) recordEdges() {
 	if current := &p.current; current.multivariant != nil {
 		sources, first := current.multivariant.Rungs[0].Sources, current.failover.firstEdgeIndex
 		p.edges = knownEdges{router: current.source, sources: slices.Concat(sources[first:], sources[:first])}
+		if slices.ContainsFunc(sources, func(source Source) bool { return source.isOnCDN }) {
+			p.edges = knownEdges{} // Only the router knows another channel's URL on a CDN, and whether the edges have room.
+		}
 	}
 }
 

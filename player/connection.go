@@ -128,6 +128,10 @@ func (s *session) send(slot *connection, request Request) RequestID {
 		request.Source = new(*request.Source)
 		request.Source.Name = s.source.Name
 	}
+	var hasReport bool
+	if request.Parameters, hasReport = s.selectParameters(slot, &request); request.Kind == RequestPlaylist && slot.id == s.failover.active {
+		request.Telemetry = s.takeTelemetry(&request, hasReport)
+	}
 	s.driver.Send(request)
 	return request.ID
 }

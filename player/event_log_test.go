@@ -137,7 +137,9 @@ func (d recordingDriver) Close(id player.ConnectionID) {
 }
 
 func (d recordingDriver) Send(request player.Request) {
-	d.recordAction("sendRequest", request.ID, request.Connection, string(request.AppendPath([]byte(request.Source.Server))))
+	logged := request
+	logged.Telemetry = player.Telemetry{} // The port leaves it to its page.
+	d.recordAction("sendRequest", request.ID, request.Connection, string(logged.AppendPath([]byte(request.Source.Server))))
 	d.session.Send(request)
 }
 

@@ -115,7 +115,7 @@ func (s *session) maintainMigration(now time.Duration) {
 	case s.migration.startTime == 0:
 	case now < s.migration.startTime:
 		s.wakeAt(s.migration.startTime)
-	case s.migration.needsLead && s.sendClock.meanServerDelay <= maxMeanServerDelay:
+	case s.migration.needsLead && s.sendClock.meanServerDelay <= maxMeanServerDelay && !s.pathway.isSlow:
 		s.abandonMigration()
 	default:
 		s.connect(now, s.migration.preferredIndex)

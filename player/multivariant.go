@@ -21,6 +21,7 @@ type Source struct {
 	Directory string
 	Name      string
 	Query     string
+	isOnCDN   bool
 }
 
 // URL returns the playlist's absolute URL.
@@ -131,5 +132,5 @@ func resolveSource(base *url.URL, reference string) (Source, error) {
 	if location.Port() == "" {
 		server += ":" + defaultPort
 	}
-	return Source{Server: server, Directory: directory, Name: name, Query: location.RawQuery}, nil
+	return Source{Server: server, Directory: directory, Name: name, Query: location.RawQuery, isOnCDN: isCDNDirectory(directory)}, nil
 }

@@ -158,6 +158,7 @@ func (s *session) serve(request *heldRequest) bool {
 	switch {
 	case fault == faultPaused || fault == faultKilled:
 		return false
+	case s.serveCDNError(request, s.now >= request.deadline && !s.channel.hasReached(request.Position)):
 	case fault == faultUnknownChannel || fault == faultNotLive:
 		s.refuse(request, http.StatusNotFound)
 	case fault == faultEndedStream:
@@ -190,12 +191,12 @@ func (s *session) serve(request *heldRequest) bool {
 
 func (s *session) serveMultivariant(request *heldRequest) {
 	directory := request.Source.Directory
-	text := hls.BuildMultivariantPlaylist(s.channel.last().Ladder, s.edges[0]+directory, s.edges[1]+directory).Render()
+	text := hls.BuildMultivariantPlaylist(s.channel.last().Ladder, formatDirectory(s.edges[0], directory), formatDirectory(s.edges[1], directory)).Render()
 	s.respond(request, 400, true, func() { s.handlePlaylist(request.Request, text) })
 }
 
 func (s *session) servePlaylist(request *heldRequest) {
-	records := s.channel.records
+	records := s.selectCachedRecords(request, s.channel.records)
 	if s.faults[request.Source.Server] == faultSlow {
 		records = records[:len(records)-1]
 	}
@@ -254,23 +255,24 @@ func (s *session) refuse(request *heldRequest, status int) {
 func (s *session) respond(request *heldRequest, size int, isLast bool, complete func()) {
 	firstByteTime := max(s.now+s.roundTrip/2, s.linkFreeTime)
 	s.linkFreeTime = firstByteTime + time.Duration(float64(8*size)/s.bandwidth*float64(time.Second))
+	delay := s.getCDNDelay(request.Request)
 	if request.byteCount == 0 {
-		fields := map[string]string{"Server-Timing": fmt.Sprint("sent;dur=", (s.now + s.edgeClockOffset).Milliseconds())}
+		fields := map[string]string{"Server-Timing": fmt.Sprint("sent;dur=", (s.now + s.edgeClockOffset).Milliseconds(), s.formatCDNAdvice(request))}
 		if delay := s.upstreamDelay + s.upstreamDelayError; delay > 0 {
 			fields["Server-Timing"] += fmt.Sprint(", upstream;dur=", delay.Milliseconds())
 		}
 		if s.bitrateCeiling > 0 {
 			fields["CMSD-Dynamic"] = fmt.Sprint(`"edge";mb=`, s.bitrateCeiling/1000)
 		}
-		s.deliverResponseAt(firstByteTime, request, false, func() { s.handleResponse(request.ID, http.StatusOK, fields) })
+		s.deliverResponseAt(firstByteTime+delay, request, false, func() { s.handleResponse(request.ID, http.StatusOK, fields) })
 	}
 	const stepSize = 8000
 	for sentSize := 1; sentSize < size; sentSize += stepSize {
 		byteCount := request.byteCount + sentSize
 		arrivalTime := firstByteTime + (s.linkFreeTime-firstByteTime)*time.Duration(sentSize)/time.Duration(size)
-		s.deliverAt(arrivalTime, request.Connection, func() { s.handleProgress(request.ID, byteCount) })
+		s.deliverAt(arrivalTime+delay, request.Connection, func() { s.handleProgress(request.ID, byteCount) })
 	}
-	s.deliverResponseAt(s.linkFreeTime, request, isLast, complete)
+	s.deliverResponseAt(s.linkFreeTime+delay, request, isLast, complete)
 }
 
 func (s *session) deliverResponseAt(arrivalTime time.Duration, request *heldRequest, isLast bool, handle func()) {

@@ -64,6 +64,7 @@ func (s *session) loadNextPart() (isLoaded bool) {
 func (s *session) reportInterval(endTime, endOffset time.Duration) {
 	head := &s.playhead
 	if endOffset > head.offset {
+		s.recordDisplayedTime(endTime)
 		s.driver.ReportInterval(Interval{
 			Start: head.time, End: endTime, Position: head.part.Position, Timeline: head.part.Timeline,
 			Rung: head.rung, Bitrate: s.queue[0].bitrate, Offset: head.offset, MediaDuration: endOffset - head.offset,

@@ -102,6 +102,7 @@ func (p *Player) HandleResponse(now time.Duration, request RequestID, status int
 	p.HandleHeaders(now, request, status)
 	p.HandleSendTime(request, ParseSendTime(getField("Server-Timing")))
 	p.HandleUpstreamDelay(request, ParseUpstreamDelay(getField("Server-Timing")))
+	p.HandleCDNAdvice(request, ParseCDNAdvice(getField("Server-Timing")))
 	p.HandleBitrateCeiling(request, ParseBitrateCeiling(getField("CMSD-Dynamic")))
 }
 

@@ -81,6 +81,7 @@ func (s *session) requireRecovery() {
 
 func (s *session) clearFaults() {
 	clear(s.faults)
+	s.cdn.isClosed, s.cdn.delay = false, 0
 	s.isOffline, s.bandwidth, s.roundTrip = false, 20e6, 50*time.Millisecond
 	s.channel.isStopped, s.channel.absentRungs, s.channel.targetBacklog = false, nil, 0
 	s.channel.keyframeSegmentCount = 1
@@ -95,7 +96,7 @@ func drawValue[T any](draw indexDrawer, label string, values ...T) T {
 
 // injectFault changes the network, the broadcast or the viewer's choices.
 func (s *session) injectFault(draw indexDrawer) {
-	drawValue(draw, "area", s.changeNetwork, s.changeBroadcast, s.changeViewing)(draw)
+	drawValue(draw, "area", s.changeNetwork, s.changeBroadcast, s.changeViewing, s.changeCDN)(draw)
 }
 
 func (s *session) changeNetwork(draw indexDrawer) {

@@ -13,6 +13,7 @@ const (
 	statusGone = 410
 	// statusReset stands for a response that ended without a status or with an invalid body.
 	statusReset       = 0
+	statusServerError = 500
 	statusUnavailable = 503
 
 	defaultRetryAfterSeconds = 1
@@ -47,8 +48,16 @@ func (s *session) handleRefusal(now time.Duration, request RequestID, response r
 	now = s.advance(now)
 	if refused, slot := s.takeReload(request); slot != nil {
 		slot.retryTime = refused.requestTime + 2*refusalDelay
+		if s.isOnCDN(slot) {
+			response = translateCDNRefusal(response)
+			s.recordCDNRefusal(now, slot, refused)
+		}
 		s.handlePlaylistRefusal(now, slot, response)
 	} else if index := s.findEntry(request); index >= 0 {
+		if s.isOnCDN(s.findActive()) {
+			response = translateCDNRefusal(response)
+			s.recordCDNMediaRefusal(now, response)
+		}
 		s.handleMediaRefusal(now, index, response)
 	} else if request == s.route.request {
 		s.failStep(now, response.status == statusNotFound || response.status == statusForbidden)

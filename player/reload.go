@@ -83,6 +83,9 @@ func (s *session) requestPlaylist(now time.Duration, slot *connection) {
 	request := Request{Kind: RequestPlaylist, IsBlocking: true, Rung: s.rung}
 	if s.playlist != nil {
 		request.Position, request.IsDelta = s.playlist.Hint, s.playlist.hasDeltaUpdates
+		if slot.id == s.failover.active && s.isOnCDN(slot) {
+			request.Position = s.selectAwaitedPosition(now)
+		}
 	}
 	if s.nextRung != noRung && s.strategy.FetchMode == FetchListed {
 		next, _ := s.playlist.part(s.cursor.position)
@@ -136,6 +139,7 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 		s.roundTrip.addLag(min(lag, waitTime), min(linkLag, waitTime))
 		s.detectLadderChange(now, playlist)
 		s.endFailover(now, slot)
+		s.reviewPathway(now, slot, min(linkLag, waitTime))
 		s.reviewEdge(now)
 		s.bitrateCeiling, s.playlistRequestTime = answered.bitrateCeiling, max(s.playlistRequestTime, answered.requestTime)
 		s.canPredict, s.fetchResumeTime, s.refusalStatus = !playlist.lastPart().IsGap, 0, 0

@@ -42,6 +42,9 @@ type Request struct {
 	InitID   uint64
 	// Source locates the playlist that is requested, or that the requested media belongs to.
 	Source *Source
+	// Parameters is a further part of the query, or empty.
+	Parameters string
+	Telemetry  Telemetry
 }
 
 // AppendPath appends the request's path and query to buffer.
@@ -63,6 +66,14 @@ func (r *Request) AppendPath(buffer []byte) []byte {
 		} else {
 			buffer = append(buffer, "&_HLS_skip=PARTS"...)
 		}
+		separator = '&'
+	}
+	if r.Parameters != "" {
+		buffer, separator = append(append(buffer, separator), r.Parameters...), '&'
+	}
+	if r.Telemetry.IsSet {
+		buffer = strconv.AppendInt(append(append(buffer, separator), "CMCD=com.vaselka-ot%3D"...), int64(r.Telemetry.OnTimeMilliseconds), 10)
+		buffer = strconv.AppendInt(append(buffer, "%2Ccom.vaselka-wt%3D"...), int64(r.Telemetry.WatchedMilliseconds), 10)
 	}
 	return buffer
 }

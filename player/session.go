@@ -18,6 +18,7 @@ type session struct {
 	state    State
 	now      time.Duration
 	wakeTime time.Duration
+	joinTime time.Duration
 
 	connections    connectionList
 	failover       failover
@@ -28,6 +29,8 @@ type session struct {
 	refusalStatus  int
 	roundTrip      roundTripEstimator
 	arrivals       arrivals
+	pathway        pathwayState
+	telemetry      telemetry
 
 	multivariant *Multivariant
 	bitrates     []float64
@@ -72,7 +75,7 @@ type session struct {
 }
 
 func (s *session) start(now time.Duration) {
-	s.now, s.failover.nextAttemptTime = now, now
+	s.now, s.joinTime, s.failover.nextAttemptTime = now, now, now
 	s.finishEvent(now)
 }
 

@@ -48,6 +48,7 @@ type session struct {
 	isOffline         bool
 	isSuspended       bool
 	edges             [2]string
+	cdn               cdnState
 	// isWatchedOnEdges makes every edge have viewers of every channel.
 	isWatchedOnEdges bool
 	faults           map[string]serverFault
@@ -90,6 +91,7 @@ func newConfiguredSession(t require.TestingT, config player.Config, log *eventLo
 		retryAfter: "1", hasConnectionPool: config.HasConnectionPool, cueTimes: map[string][]time.Duration{}, channelCount: 1,
 		bodies: map[player.RequestID]bool{}, decoded: map[receivedPart]bool{}, initIDs: map[int]uint64{},
 	}
+	s.cdn.errorExpiries = map[string]time.Duration{}
 	var driver player.Driver = s
 	if log != nil {
 		driver = recordingDriver{s}

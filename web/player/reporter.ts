@@ -1,6 +1,7 @@
 // Common Media Client Data (CTA-5004) for playlist requests. A query parameter needs no CORS preflight.
 
 import { deadlineMs } from "./cues.js";
+import { isCDNPath } from "./core/pathway.js";
 import { requestOptions } from "./fetch-driver.js";
 import type { Status } from "./status.js";
 
@@ -63,6 +64,10 @@ export class Reporter {
    */
   async fetchPlaylist(url: string, signal: AbortSignal, isPrefetch: boolean, isRouter: boolean): Promise<Response> {
     const [{ origin }, options] = [new URL(url), { ...requestOptions, signal }];
+    if (isCDNPath(url)) {
+      // Any other request must equal those of the other viewers. The edge limits no time of a report, so all of it goes at once.
+      return fetch(url.includes("&report=") ? this.#addReport(url, true, true) : url, options);
+    }
     // The edge then closes an idle socket, which the browser would reuse in an outage and leave in TCP's backoff.
     if (!isRouter) url = addParameter(url, "short-idle=1");
     if (isPrefetch) return fetch(this.#addSessionID(url), options);
@@ -73,12 +78,12 @@ export class Reporter {
     return response;
   }
 
-  /** Reports once per interval to an edge. A router always gets a report, and so counts viewers who reach no edge. */
-  #addReport(url: string, isRouter: boolean, includesTimes: boolean): string {
+  /** Reports once per interval to an edge. A request that isRare always gets a report, so that a router counts viewers who reach no edge. */
+  #addReport(url: string, isRare: boolean, includesTimes: boolean): string {
     const [now, status] = [performance.now(), this.#status];
-    if (!status || (!isRouter && now < this.#reportTime + reportIntervalMs)) return this.#addSessionID(url);
-    if (!isRouter) this.#reportTime = now;
-    const [onTimeMs, missedMs] = includesTimes ? this.#takeTimes(new URL(url).origin, isRouter, now) : [0, 0];
+    if (!status || (!isRare && now < this.#reportTime + reportIntervalMs)) return this.#addSessionID(url);
+    if (!isRare) this.#reportTime = now;
+    const [onTimeMs, missedMs] = includesTimes ? this.#takeTimes(new URL(url).origin, isRare, now) : [0, 0];
     const roundToHundred = (value: number) => 100 * Math.round(value / 100);
     const members = [
       `bl=${roundToHundred(1000 * status.bufferSeconds)}`,
@@ -98,9 +103,9 @@ export class Reporter {
    * An edge counts no more time than a connection has lasted, and after an outage a player soon leaves the backup again. So a
    * report to an edge has only as much missed time as has passed since the previous one, and the rest follows in later reports.
    */
-  #takeTimes(origin: string, isRouter: boolean, now: number): [onTimeMs: number, missedMs: number] {
+  #takeTimes(origin: string, isRare: boolean, now: number): [onTimeMs: number, missedMs: number] {
     let missedMs = this.#missedMs;
-    if (!isRouter) {
+    if (!isRare) {
       const elapsedMs = now - this.#lastEdgeReport.time;
       const isSameConnection = origin === this.#lastEdgeReport.origin && elapsedMs < idleConnectionTimeoutMs;
       missedMs = isSameConnection ? Math.min(missedMs, elapsedMs) : 0;

@@ -1,6 +1,7 @@
 // Locates a channel on the edges of the previous one. Every edge can serve every channel of its service.
 
 import type { Source } from "./multivariant.js";
+import { isCDNPath } from "./pathway.js";
 import { joinQueries } from "./request.js";
 import type { PlayerState } from "./state.js";
 
@@ -19,6 +20,8 @@ export function recordEdges(player: PlayerState): void {
   if (!player.current?.multivariant.edges.length) return;
   const { source, multivariant: { edges }, failover: { firstEdgeIndex } } = player.current;
   player.edges = { router: source, sources: [...edges.slice(firstEdgeIndex), ...edges.slice(0, firstEdgeIndex)] };
+  // Only the router knows another channel's URL on a CDN, and whether the edges have room.
+  if (edges.some((edge) => isCDNPath(edge.directory))) player.edges = undefined;
 }
 
 /** Returns the channel at source on each known edge, or on none if source is of another service. */

@@ -7,6 +7,7 @@ import { parseBitrateCeiling, parseSendTime, parseUpstreamDelay } from "./fields
 import { adoptMultivariant } from "./ladder.js";
 import { completeEntry, recordProgress } from "./measurement.js";
 import { parseMultivariant, parseSource } from "./multivariant.js";
+import { recordCDNAdvice } from "./pathway.js";
 import { advancePlayback } from "./playback.js";
 import { parseMediaPlaylist } from "./playlist-parser.js";
 import { buildPlaylist } from "./playlist.js";
@@ -125,6 +126,7 @@ export class Core {
       reload.sendTime = parseSendTime(getField("Server-Timing"));
       reload.upstreamDelay = parseUpstreamDelay(getField("Server-Timing"));
       reload.bitrateCeiling = parseBitrateCeiling(getField("CMSD-Dynamic"));
+      if (reload.connection === session.active) recordCDNAdvice(session, getField("Server-Timing"));
     }
   }
 

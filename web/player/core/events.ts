@@ -4,6 +4,7 @@ import { markAbsent } from "./absence.js";
 import { closeConnection, refusalDelay, releaseConnection } from "./connection.js";
 import { getSilenceDeadline, limitBackoff, recordContact, recordEdgeFailure, restartBackoff, routerAttemptPeriod, scheduleRetry } from "./failover.js";
 import { abandonMigration, handleUnavailableEdge } from "./migration.js";
+import { isOnCDN, recordCDNMediaRefusal, recordCDNRefusal, translateCDNRefusal } from "./pathway.js";
 import { truncateQueue } from "./queue.js";
 import { type Connection, type Entry, type JoinedSession, type Reload, routerIndex, type Session } from "./state.js";
 import { type Duration, second } from "./time.js";
@@ -54,6 +55,10 @@ export function recordDisconnection(session: Session, now: Duration, connection:
 export function handlePlaylistRefusal(session: Session, now: Duration, { connection, requestTime }: Reload, refusal: Refusal): void {
   const { failover } = session;
   connection.retryTime = requestTime + 2 * refusalDelay;
+  if (isOnCDN(session, connection)) {
+    refusal = translateCDNRefusal(refusal);
+    recordCDNRefusal(session, now, connection, requestTime);
+  }
   session.refusalStatus = refusal.status;
   recordContact(session, now, connection);
   if (refusal.status === statusUnavailable && connection === session.active) {
@@ -82,6 +87,10 @@ export function handlePlaylistRefusal(session: Session, now: Duration, { connect
 }
 
 export function handleMediaRefusal(session: JoinedSession, now: Duration, entry: Entry, refusal: Refusal): void {
+  if (isOnCDN(session, session.active!)) {
+    refusal = translateCDNRefusal(refusal);
+    recordCDNMediaRefusal(session, now, refusal);
+  }
   session.failover.receiveTime = Math.max(session.failover.receiveTime, now);
   entry.request = 0;
   truncateQueue(session, entry);

@@ -91,7 +91,7 @@ function requestPart(session: JoinedSession, now: Duration, connection: Connecti
   if (!isPartListed) ensureListing(session, now, connection, part);
   const sendMediaRequest = (isInit: boolean, path: string) => session.queue.push({
     part, isInit, rung, bitrate, cursor: session.cursor, requestTime: now, byteCount: 0, firstReadByteCount: 0,
-    isListed: isPartListed || isInit, request: sendRequest(session, connection, isInit ? "init" : "part", path),
+    isListed: isPartListed || isInit, request: sendRequest(session, now, connection, isInit ? "init" : "part", path),
   });
   const initPath = `${part.timeline}/${name}/init-${part.initID}.mp4`;
   if (session.initSections.get(rung) !== initPath) sendMediaRequest(true, initPath);

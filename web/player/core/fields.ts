@@ -5,7 +5,7 @@ import { type Duration, millisecond } from "./time.js";
 /** It exceeds the upstream delay of any edge that can confirm a playlist. */
 const maxUpstreamDelay = 1000 * millisecond;
 
-function parseTimingMetric(serverTiming: string, name: string): Duration {
+export function parseTimingMetric(serverTiming: string, name: string): Duration {
   return Number(new RegExp(`(?:^|,)\\s*${name};dur=(\\d+)\\s*(?:,|$)`).exec(serverTiming)?.[1] ?? 0) * millisecond;
 }
 

@@ -38,7 +38,7 @@ function isEdgeSlow(session: Session): boolean {
 }
 
 /** Schedules a move to the next edge, or brings forward one that is scheduled. */
-function leaveEdge(session: Session, { edgeIndex }: Connection, startTime: Duration, needsLead: boolean): void {
+export function leaveEdge(session: Session, { edgeIndex }: Connection, startTime: Duration, needsLead: boolean): void {
   const nextIndex = (edgeIndex + 1) % session.multivariant.edges.length;
   session.migration.needsLead = needsLead;
   if (nextIndex !== edgeIndex && !findConnection(session, session.migration.connection)) {
@@ -77,7 +77,7 @@ export function maintainMigration(session: Session, now: Duration): void {
   }
   if (!migration.startTime) return;
   if (now < migration.startTime) return session.wakeAt(migration.startTime);
-  if (migration.needsLead && !isEdgeSlow(session)) return abandonMigration(session);
+  if (migration.needsLead && !isEdgeSlow(session) && !session.pathway.isSlow) return abandonMigration(session);
   openConnection(session, now, migration.preferredIndex);
   migration.connection = session.player.lastConnectionID;
   migration.attemptCount++;

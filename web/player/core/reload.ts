@@ -5,6 +5,7 @@ import { endFailover } from "./failover.js";
 import { maxLookahead } from "./fetch.js";
 import { detectLadderChange, refreshLadder } from "./ladder.js";
 import { finishMigration, reviewEdge } from "./migration.js";
+import { reviewPathway } from "./pathway.js";
 import { findStartSegment, updateDeadlineExtension } from "./playback.js";
 import { findPart, isListed, type Playlist } from "./playlist.js";
 import { getSequence } from "./position.js";
@@ -85,6 +86,7 @@ function recordNewPart(session: Session, now: Duration, reload: Reload, playlist
   session.roundTrip.addLag(Math.min(lag, waitTime), Math.min(linkLag, waitTime));
   detectLadderChange(session, now, playlist);
   endFailover(session, now, connection);
+  reviewPathway(session, now, connection, Math.min(linkLag, waitTime));
   reviewEdge(session, now, connection);
   session.bitrateCeiling = reload.bitrateCeiling;
   session.playlistRequestTime = Math.max(session.playlistRequestTime, reload.requestTime);

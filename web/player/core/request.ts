@@ -2,6 +2,7 @@
 
 import type { CoreRequest } from "./driver.js";
 import type { Source } from "./multivariant.js";
+import { isOnCDN, selectAwaitedPosition, selectParameters } from "./pathway.js";
 import { getPartIndex, getSequence } from "./position.js";
 import { type Connection, routerIndex, type Session } from "./state.js";
 import type { Duration } from "./time.js";
@@ -20,23 +21,24 @@ export function formatURL(source: Source, name: string, directives = ""): string
 }
 
 /** Requests a resource by its name below the channel's directory, and returns the request's ID. */
-export function sendRequest(session: Session, connection: Connection, kind: CoreRequest["kind"], name: string, directives = ""): number {
+export function sendRequest(session: Session, now: Duration, connection: Connection, kind: CoreRequest["kind"], name: string, directives = ""): number {
   const { player } = session;
-  const url = formatURL(getSource(session, connection.edgeIndex), name, directives);
+  const url = formatURL(getSource(session, connection.edgeIndex), name, joinQueries(directives, selectParameters(session, now, connection, kind)));
   player.driver.sendRequest({ id: ++player.lastRequestID, connection: connection.id, kind, url, isPrefetch: false });
   return player.lastRequestID;
 }
 
 export function requestMultivariant(session: Session, now: Duration, connection: Connection): void {
-  addReload(session, now, connection, sendRequest(session, connection, "multivariant", "index.m3u8"), true);
+  addReload(session, now, connection, sendRequest(session, now, connection, "multivariant", "index.m3u8"), true);
 }
 
 /** Without a playlist it names a position in the past, which asks for the current playlist at once. */
 export function requestPlaylist(session: Session, now: Duration, connection: Connection): void {
-  const { hint = 0, hasDeltaUpdates } = session.playlist ?? {};
-  const directives = `_HLS_msn=${getSequence(hint)}&_HLS_part=${getPartIndex(hint)}&_HLS_skip=${hasDeltaUpdates ? "ALL" : "PARTS"}`;
+  const { playlist } = session;
+  const position = playlist && connection === session.active && isOnCDN(session, connection) ? selectAwaitedPosition(session, now, playlist) : (playlist?.hint ?? 0);
+  const directives = `_HLS_msn=${getSequence(position)}&_HLS_part=${getPartIndex(position)}&_HLS_skip=${playlist?.hasDeltaUpdates ? "ALL" : "PARTS"}`;
   const name = `${session.multivariant.rungs[session.rung].name}.m3u8`;
-  addReload(session, now, connection, sendRequest(session, connection, "playlist", name, directives), false);
+  addReload(session, now, connection, sendRequest(session, now, connection, "playlist", name, directives), false);
 }
 
 function addReload(session: Session, now: Duration, connection: Connection, request: number, isMultivariant: boolean): void {

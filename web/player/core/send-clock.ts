@@ -7,7 +7,7 @@ const meanSampleCount = 16;
 /** It is applied at each playlist, and halves the peak server delay in 14 s. */
 const peakDelayDecay = 0.99;
 /** A playlist that arrives this soon after a media byte has waited behind that byte. */
-const maxBackToBackTime = 10 * millisecond;
+export const maxBackToBackTime = 10 * millisecond;
 
 /**
  * Divides a playlist's lag into the server delay, before the edge sent it, and the lag on the viewer's link. Only the

@@ -154,6 +154,26 @@ export class Migration {
   ) {}
 }
 
+/** What a session needs on a CDN. */
+export class Pathway {
+  /** The edge's advice: the mean time between reports, and unless it is 0, the time within which to ask the router for another pathway. */
+  reportInterval: Duration = 0;
+  leaveDuration: Duration = 0;
+  /** The playlist refusals since the last new part, and the time at which caches have dropped the last one. */
+  attemptCount = 0;
+  refusalExpiry: Duration = 0;
+  mediaAttemptCount = 0;
+  mediaRefusalExpiry: Duration = 0;
+  /** Describes the newest playlist. */
+  isSlow = false;
+  comparisonCount = 0;
+  nextComparisonTime: Duration = 0;
+  /** When the next report is due, or 0. The edge counts the viewer until then, if hasLease. */
+  leaseEnd: Duration = 0;
+  leaseDuration: Duration = 0;
+  hasLease = false;
+}
+
 /** The rungs that recently lacked a part. */
 export class Absence {
   rungs = new Set<number>();
@@ -209,6 +229,7 @@ export class Session {
   active?: Connection;
   failover = new Failover();
   migration = new Migration();
+  pathway = new Pathway();
   retryBudget = new RetryBudget();
   reloads: Reload[] = [];
   bitrateCeiling = Infinity;

@@ -227,6 +227,7 @@ func (v *Viewer) complete(now time.Duration, piece *delivery) {
 		v.player.HandleSendTime(piece.request, piece.document.SendTime)
 		v.player.HandleUpstreamDelay(piece.request, piece.document.UpstreamDelay)
 		v.player.HandleBitrateCeiling(piece.request, piece.document.BitrateCeiling)
+		v.player.HandleCDNAdvice(piece.request, piece.document.CDNAdvice)
 		v.player.HandlePlaylist(now, piece.request, piece.document.Playlist)
 	default:
 		v.player.HandleComplete(now, piece.request, piece.endCount)

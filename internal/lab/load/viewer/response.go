@@ -19,6 +19,7 @@ type Document struct {
 	UpstreamDelay time.Duration
 	// BitrateCeiling is the edge's CMSD-Dynamic limit in bit/s, or 0.
 	BitrateCeiling int
+	CDNAdvice      player.CDNAdvice
 }
 
 // delivery is a piece of a response on its way to the player.
