@@ -143,16 +143,18 @@ func TestLongRoundTripDoesNotFallBehindInTheCache(t *testing.T) {
 }
 
 func TestCachedErrorDoesNotHideAPart(t *testing.T) {
-	s := startCDNSession(t, 1, secondCDN)
-	s.runUntilPart(1)
-	s.channel.isStopped, s.connectCount = true, 0
-	s.runFor(500 * time.Millisecond)
-	s.channel.isStopped, s.requests = false, nil
-	s.runFor(300 * time.Millisecond)
-	assert.Positive(t, countRequests(s, func(request player.Request) bool {
-		return request.Kind == player.RequestPlaylist && s.channel.last().Position.IsBefore(request.Position)
-	}), "the player has the newest playlist")
-	assert.Zero(t, s.connectCount)
+	for seed := range uint64(5) { // A report, which is never cached, may come at the right time.
+		s := startCDNSession(t, seed, secondCDN)
+		s.runUntilPart(1)
+		s.channel.isStopped, s.connectCount = true, 0
+		s.runFor(500 * time.Millisecond)
+		s.channel.isStopped, s.requests = false, nil
+		s.runFor(300 * time.Millisecond)
+		assert.Positive(t, countRequests(s, func(request player.Request) bool {
+			return request.Kind == player.RequestPlaylist && s.channel.last().IsBefore(request.Position)
+		}), "the player has the newest playlist")
+		assert.Zero(t, s.connectCount)
+	}
 }
 
 func TestOneErrorOfTheCDNCostsNothing(t *testing.T) {

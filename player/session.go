@@ -103,8 +103,9 @@ func (s *session) readStatus(now time.Duration) Status {
 		status.IsSourceDelayMeasured = s.playlist.isSourceDelayMeasured
 	}
 	if s.playlist != nil {
-		if status.CueDate = s.estimateLiveDate(now - convertSeconds(deadlineSeconds)); status.CaptureDate.After(status.CueDate) {
-			status.CueDate = status.CaptureDate
+		if status.CueDate = s.estimateLiveDate(now - convertSeconds(deadlineSeconds)); !status.CaptureDate.IsZero() {
+			// The dates before a discontinuity may be those of another encoder's clock.
+			status.CueDate = status.CaptureDate.Add(max(status.Latency-convertSeconds(deadlineSeconds), 0))
 		}
 		if status.IsHostAway = s.playlist.isHostAway; s.isPlaylistCurrent(now) {
 			status.Cues = omitExpiredCues(s.playlist.Cues, status.CaptureDate, status.CueDate)
