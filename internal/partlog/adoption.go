@@ -44,5 +44,5 @@ func (c *channel) isAbandoned() bool {
 		c.writerSeenAt = n.readClock()
 		return false
 	}
-	return silence > adoptionDelay+time.Duration(c.seed%uint64(time.Second))
+	return silence > adoptionDelay+c.findAdoptionDelay()+time.Duration(c.seed%uint64(time.Second))
 }

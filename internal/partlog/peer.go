@@ -113,7 +113,7 @@ func (n *Node) selectMonitoredPeers() {
 	}
 	usableCounts, totalCounts := map[string]int{}, map[string]int{}
 	for _, p := range n.peers {
-		isCandidate := usableCounts[p.Zone] < candidateCount && totalCounts[p.Zone] < 2*candidateCount
+		isCandidate := !n.isDistant(p) && usableCounts[p.Zone] < candidateCount && totalCounts[p.Zone] < 2*candidateCount
 		if isCandidate {
 			totalCounts[p.Zone]++
 			if p.health == HealthGood && (p.unansweredSince == 0 || n.measureSilence(p.unansweredSince) < failureTimeout) {
@@ -205,7 +205,7 @@ func (n *Node) observeSender(message *Message) {
 		// One outage delays many pongs, so only one ping per round trip gives a sample.
 		if message.Probe.SentAt >= p.sampledAt {
 			p.roundTripSamples[0], p.sampledAt = max(p.roundTripSamples[0], p.roundTrip), p.answeredAt
-			if p.roundTrip > delayLimit {
+			if p.roundTrip > delayLimit && !n.isDistant(p) {
 				n.overload.recordDelay(delay{silentSince, p.answeredAt})
 			}
 		}

@@ -89,7 +89,7 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 	candidates := make([]candidate, 0, len(n.peers))
 	for _, p := range n.peers {
 		option := candidate{peer: p, health: max(p.health, assess(p.member()))}
-		if option.health == HealthFailed || !n.isResponsive(p) {
+		if option.health == HealthFailed || !n.isResponsive(p) || n.isDistant(p) {
 			continue
 		}
 		if p.isDiskFull {

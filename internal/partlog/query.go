@@ -44,6 +44,9 @@ func (t *takeover) isQueryOverdue() bool {
 	if n.isSlowButAlive(p) && p.queueDelay > 0 && p.answeredUpTo <= t.startedAt { // The query is still in its queues.
 		return false
 	}
+	if n.isDistant(p) {
+		return n.measureSilence(t.startedAt) >= distantQueryTimeout
+	}
 	// The first ping proves nothing: it goes unanswered if it arrives before this node's registration does.
 	if p != nil && p.roundTrip != 0 && p.unansweredSince != 0 {
 		askedAt = min(askedAt, p.unansweredSince)

@@ -1,0 +1,50 @@
+package partlog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// buildRegionalNode returns the first of 18 origins in three regions, after a pong from each of the others.
+func buildRegionalNode() *Node {
+	origins := buildOrigins(18)
+	for index := range origins {
+		origins[index].Region = fmt.Sprint("region-", index/6)
+	}
+	n := NewNode(Config{Self: origins[0], Environment: stoppedEnvironment{}, Random: rand.New(rand.NewPCG(1, 0))})
+	n.SetOrigins(origins)
+	for _, p := range n.peers {
+		n.Receive(&Message{Type: TypePong, Sender: p.member(), Capacity: 100, Probe: Probe{SentAt: n.readClock()}})
+	}
+	return n
+}
+
+func TestStoresAndMonitoredPeersAreInTheWritersRegion(t *testing.T) {
+	n := buildRegionalNode()
+	for index := range 50 {
+		members := place(n, fmt.Sprint(index))
+		require.Len(t, members, storeCount)
+		for _, member := range members[1:] {
+			require.Equal(t, "region-0", n.peersByName[member.Name].Region)
+		}
+	}
+	for _, p := range n.peers {
+		assert.Equal(t, p.Region == "region-0", p.isMonitored, p.Name)
+	}
+}
+
+func TestOriginsOfAChannelsRegionAdoptItFirst(t *testing.T) {
+	n := buildRegionalNode()
+	for storeName, expected := range map[string]bool{"origin-1": true, "origin-7": false} {
+		c := n.channel(storeName)
+		c.state.Members = []Member{{Name: "expired"}, n.peersByName[storeName].member()}
+		c.writerSeenAt = n.readClock() - 2*adoptionDelay
+		assert.Equal(t, expected, c.isAbandoned(), storeName)
+		c.writerSeenAt -= distantAdoptionDelay
+		assert.True(t, c.isAbandoned(), storeName)
+	}
+}
