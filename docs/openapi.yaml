@@ -455,6 +455,7 @@ components:
         codecs: { type: string }
         frame_rate: { type: number }
         has_captions: { type: boolean }
+        transcoded: { type: boolean }
     TreeNode:
       type: object
       description: Zero and false values are left out.

@@ -59,7 +59,12 @@ type RecordedPart struct {
 }
 
 func RecordChannel(t testing.TB, cluster *launcher.Cluster, name, rung string) *RecordedChannel {
-	s := &RecordedChannel{IngestChannel: CreateIngestChannel(t, cluster, name), Cluster: cluster}
+	return RecordRung(t, cluster, CreateIngestChannel(t, cluster, name), rung)
+}
+
+// RecordRung records a channel that exists.
+func RecordRung(t testing.TB, cluster *launcher.Cluster, channel IngestChannel, rung string) *RecordedChannel {
+	s := &RecordedChannel{IngestChannel: channel, Cluster: cluster}
 	var task sync.WaitGroup
 	task.Go(func() {
 		for wait.Sleep(t.Context(), 10*time.Millisecond) {

@@ -92,7 +92,7 @@ func TestUnusualStreamsPlayBesideBystanders(t *testing.T) {
 	nodeArguments := [][]string{
 		nil,
 		{"--srt-passphrase-file=" + harness.WriteTemporaryFile(t, "passphrase", passphrase)},
-		{"--location=dropping", "--video-encoder=" + transcoder.DefaultEncoder + ` -g 1 -bsf:v noise=drop=mod(n\,3)`},
+		{"--location=dropping", "--video-encoder=" + transcoder.DefaultEncoder + ` -preset veryfast -tune zerolatency -g 1 -bsf:v noise=drop=mod(n\,3)`},
 	}
 	transcoderCases := []streamCase{{"dropping", "72p", publishWithFFmpeg(harness.SmallHostArguments, "rtmp", "ingest-3"), func(t *testing.T, current *harness.RecordedChannel) {
 		current.WaitForHealthReason(t, "the transcoder on ingest-3 drops")

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -122,26 +123,39 @@ func wrapFFmpeg(t *testing.T, executable string) (path string, listProcessIDs fu
 	}
 }
 
-func TestEncodersStartStopAndChangeWhileTheDecoderRuns(t *testing.T) {
+// The test waits out the hold of a new ladder's rungs before it writes the second that shows it.
+func TestRungsAndEffortFollowTheAudienceWhileTheDecoderRuns(t *testing.T) {
 	t.Parallel()
-	input := encodeCounter(t, 30, 5, ",scale=256:144"+codecOptions["H.264 with B-frames"])
+	input := encodeCounter(t, 30, 5, ",scale=640:360"+codecOptions["H.264 with B-frames"])
 	runWithEachFFmpeg(t, "H.264", func(t *testing.T, executable string) {
 		wrapper, listProcessIDs := wrapFFmpeg(t, executable)
-		// The ladder changes in the middle of each second, and so from the next one.
-		ladders := [][]media.RungTarget{nil, ladder[:1], {{ShortSide: 72, Bitrate: 500_000}, {ShortSide: 108, Bitrate: 600_000}}, nil, nil, nil}
-		outputs := transcodeWithOptions(t, transcodingOptions{executable: wrapper, beforeWrite: func(subject *transcoder.Transcoder, duration int64) {
-			subject.SetEncodedLadder(ladders[(duration+media.Timescale/2)/media.Timescale])
-		}}, input)
+		// The audience changes in the middle of each second, and so the encoding from the next one.
+		audiences := []media.Audience{{}, {Rungs: 0b10, ViewerCount: 1}, {Rungs: 0b10, ViewerCount: 1000}}
+		var reportCount int64
+		outputs := transcodeWithOptions(t, transcodingOptions{
+			executable: wrapper, ladder: []media.RungTarget{ladder[0], {ShortSide: 360, Bitrate: 900_000}},
+			beforeWrite: func(subject *transcoder.Transcoder, duration int64) {
+				if reportCount < int64(len(audiences)) && duration > reportCount*media.Timescale+media.Timescale/2 {
+					if subject.SetAudience(audiences[reportCount]); reportCount == 0 {
+						time.Sleep(3 * time.Second)
+					}
+					reportCount++
+				}
+			},
+		}, input)
 		requireContinuity(t, outputs)
 		requireKeyframeEachSecond(t, outputs)
-		for second, expected := range []string{"72:300000 144:900000 ", "72:300000 ", "72:500000 108:600000 ", "72:300000 144:900000 "} {
-			section, actual := result{pictures: outputs.pictures[30*second:][:30]}, ""
-			for _, track := range section.pictures[0].Format.Video {
-				format, _ := bitstream.ParsePictureFormat(media.VideoH264, track.SPS)
-				actual += fmt.Sprintf("%d:%d ", format.Height, track.Rung.Bitrate)
-			}
-			require.Equal(t, expected, actual)
-			require.Equal(t, listIndexes(30*second, 30*second+30), section.decodeCounter(t))
+		require.Equal(t, listIndexes(150), outputs.decodeCounter(t))
+		for second, expected := range []struct {
+			height    int
+			subpixels string
+		}{{360, "subme=1"}, {72, "subme=7"}, {360, "subme=1"}, {360, "subme=7"}} {
+			first := outputs.pictures[30*second]
+			require.Equal(t, outputs.pictures[0].Format, first.Format)
+			require.Equal(t, expected.height == 72, first.Frames[1].IsSubstitute, "all efforts have the same parameter sets")
+			format, _ := bitstream.ParsePictureFormat(media.VideoH264, avc.SplitUnits(first.Frames[1].Data, avc.LengthSize)[0])
+			require.Equal(t, expected.height, format.Height)
+			require.Contains(t, string(first.Frames[1].Data), expected.subpixels)
 		}
 		require.Len(t, listProcessIDs("decoder"), 1)
 		require.Len(t, listProcessIDs("encoder"), 4)
@@ -164,7 +178,7 @@ func TestExitOfAnyProcessLosesNothing(t *testing.T) {
 			}}, input)
 			requireContinuity(t, outputs)
 			require.Equal(t, 1, outputs.restartCount)
-			require.Equal(t, listIndexes(0, 150), slices.Compact(outputs.decodeCounter(t)))
+			require.Equal(t, listIndexes(150), slices.Compact(outputs.decodeCounter(t)))
 			for index, output := range outputs.audio[1:] {
 				require.InDelta(t, audioFrameDuration, output.Frames[0].DecodeTime-outputs.audio[index].Frames[0].DecodeTime, audioFrameDuration/10, "audio frame %d", index)
 			}

@@ -34,8 +34,8 @@ const (
 	mp4Options    = " -f mp4 -movflags empty_moov+default_base_moof+delay_moov -frag_duration 100000"
 	x265Options   = " -c:v libx265 -preset ultrafast -x265-params log-level=0:pools=1:frame-threads=1:scenecut=0:qp=10"
 	frameDuration = media.Timescale / 30
-	// maxHeldDuration is the video that the transcoder may need before it outputs the start of it.
-	maxHeldDuration = 5 * frameDuration
+	// maxHeldDuration is the video that the transcoder may need before it outputs the start of it. Two frames are the lookahead.
+	maxHeldDuration = 7 * frameDuration
 )
 
 var ladder = []media.RungTarget{{ShortSide: 72, Bitrate: 300_000}, {ShortSide: 144, Bitrate: 900_000}}
@@ -166,6 +166,8 @@ type transcodingOptions struct {
 	executable string
 	isConfined bool
 	startTime  int64
+	// ladder replaces the default one.
+	ladder []media.RungTarget
 	// maxOmittedDuration is the video that may have no output.
 	maxOmittedDuration int64
 	// beforeWrite, if it is set, gets the duration of the video so far.
@@ -180,8 +182,11 @@ func transcodeWithOptions(t *testing.T, options transcodingOptions, input []inpu
 	pool := &transcoder.Pool{
 		Executable: options.executable, Encoder: transcoder.DefaultEncoder, CapacityCores: 4, IsConfined: options.isConfined, OnRestart: func() { restartCount.Add(1) },
 	}
+	if options.ladder == nil {
+		options.ladder = ladder
+	}
 	subject := transcoder.New(transcoder.Config{
-		Pool: pool, Channel: "shop", Ladder: ladder, StartTime: options.startTime, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Pool: pool, Channel: "shop", Ladder: options.ladder, StartTime: options.startTime, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		OnThumbnail: func(image []byte) { thumbnail.Store(image) },
 	})
 	defer subject.Close()
@@ -251,9 +256,9 @@ func requireKeyframeEachSecond(t *testing.T, outputs result) {
 	}
 }
 
-// listIndexes returns the numbers from start up to end.
-func listIndexes(start, end int) (indexes []int) {
-	for index := start; index < end; index++ {
+// listIndexes returns the numbers below end.
+func listIndexes(end int) (indexes []int) {
+	for index := range end {
 		indexes = append(indexes, index)
 	}
 	return indexes

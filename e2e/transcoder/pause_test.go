@@ -45,7 +45,7 @@ func enableLongTermReferences(t *testing.T, unit []byte) []byte {
 
 // requirePictureOfEachFrame requires that each frame shows the newest of the counter's pictures for which isPresent is true.
 func requirePictureOfEachFrame(t *testing.T, outputs result, pictureCount int, isPresent func(index int) bool) {
-	expected := listIndexes(0, pictureCount)
+	expected := listIndexes(pictureCount)
 	for index := range expected {
 		if !isPresent(index) {
 			expected[index] = expected[index-1]
@@ -133,7 +133,7 @@ func TestFrameRatesBecomeConstantWithAKeyframeEachSecond(t *testing.T) {
 			require.True(t, slices.IsSorted(indexes))
 			require.Equal(t, len(input)-1, indexes[len(indexes)-1])
 			if frameRate <= 30 {
-				require.Equal(t, listIndexes(0, len(input)), slices.Compact(indexes))
+				require.Equal(t, listIndexes(len(input)), slices.Compact(indexes))
 			}
 		})
 	}

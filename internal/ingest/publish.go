@@ -30,6 +30,9 @@ type hostSource interface {
 // publishSource publishes source until reading or publishing fails. Each of its formats is one session.
 func (s *Server) publishSource(ctx context.Context, encoder credentials, source hostSource) error {
 	stream := &publishedStream{host: source.getHost(), checkIsolation: s.CheckIsolation, config: s.buildPublisherConfig(encoder)}
+	if transcoded, isTranscoded := source.(*transcodedSource); isTranscoded {
+		stream.config.OnAudience = transcoded.transcoder.SetAudience
+	}
 	return stream.run(ctx, source)
 }
 

@@ -19,6 +19,8 @@ const (
 	maxKeptSize = 24 << 20
 	// A repair ends at a keyframe after regularDuration without a pause, a late picture or a low frame rate.
 	regularDuration = 30 * media.Timescale
+	// minRepairBitrate replaces a lower one, which the probe may have measured on a still.
+	minRepairBitrate = 200_000
 	// repairRetryInterval separates the searches for transcoding capacity, and bounds a repair's wait for its first output.
 	repairRetryInterval = 10 * time.Second
 	// Health names the cause of lost video for lossReportDuration, and any other cause only while it recurs.
@@ -201,7 +203,7 @@ func (r *repairingSource) startRepair(request repairRequest) {
 	config := r.config
 	config.StartTime = request.StartTime - int64(pictures[0].CompositionOffset)
 	for _, rung := range request.ladder {
-		config.Ladder = append(config.Ladder, media.RungTarget{ShortSide: min(rung.Width, rung.Height), Bitrate: max(rung.Bitrate, transcoder.DefaultLadder[0].Bitrate)})
+		config.Ladder = append(config.Ladder, media.RungTarget{ShortSide: min(rung.Width, rung.Height), Bitrate: max(rung.Bitrate, minRepairBitrate)})
 	}
 	repair.transcoder, r.retryTime = transcoder.New(config), time.Now().Add(repairRetryInterval)
 	for _, picture := range pictures {

@@ -125,6 +125,7 @@ func (r *Rung) VisitFields(f *codec.Fields) {
 		r.FrameRate = float64(scaledFrameRate) / frameRateScale
 	}
 	f.Bool(7, &r.HasCaptions)
+	f.Bool(8, &r.IsTranscoded)
 }
 
 func (p *RungPart) visitFields(f *codec.Fields) {

@@ -80,11 +80,16 @@ type Frame struct {
 	IsPause bool
 	// IsLate reports a picture whose time a pause has already covered. It may be decoded, but not presented.
 	IsLate bool
+	// IsSubstitute reports a transcoder's frame whose keyframe has other parameter sets than its track. They start no new format.
+	// It is never encoded.
+	IsSubstitute bool
 	// CaptureTime is the wall-clock time of DecodeTime. A demultiplexer or native encoder sets it from the encoder's clock,
 	// which may be wrong, or leaves it zero. The first node that receives a video frame replaces it with the frame's date.
 	CaptureTime time.Time
 	// Data holds NAL units with 4-byte length prefixes, or one raw frame of another codec.
 	Data []byte
+	// ReducedData, unless it is nil, replaces the Data of an audio frame beside the first video track. It is no longer than that.
+	ReducedData []byte
 }
 
 // TicksToDuration converts Timescale ticks to a duration.

@@ -17,6 +17,8 @@ type Rung struct {
 	FrameRate float64 `json:"frame_rate,omitempty"`
 	// HasCaptions reports that the broadcast's video has had CEA-608 captions. The packager sets it.
 	HasCaptions bool `json:"has_captions,omitempty"`
+	// IsTranscoded reports that an ingest node encodes the rung.
+	IsTranscoded bool `json:"transcoded,omitempty"`
 }
 
 // Ladder lists a channel's rungs in ascending order of bitrate.

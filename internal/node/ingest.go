@@ -48,7 +48,7 @@ func (r *ingestRole) addFlags(flags *pflag.FlagSet) {
 	r.whip.addFlags(flags)
 	flags.Float64Var(&r.transcoders.CapacityCores, "transcode-cores", float64(runtime.GOMAXPROCS(0)), "`number` of cores for transcoding, beyond which streams pass through; 0 turns it off")
 	flags.StringVar(&r.transcoders.Executable, "ffmpeg", "ffmpeg", "name or `path` of the ffmpeg program, version 5.1 or later")
-	flags.StringVar(&r.transcoders.Encoder, "video-encoder", transcoder.DefaultEncoder, "H.264 `encoder` of ffmpeg, followed by its options")
+	flags.StringVar(&r.transcoders.Encoder, "video-encoder", transcoder.DefaultEncoder, "H.264 `encoder` of ffmpeg, followed by its options; only the default adapts its effort to the audience")
 	flags.BoolVar(&r.transcoders.IsConfined, "confine-ffmpeg", true, "deny ffmpeg the node's files and the network, and limit its memory")
 }
 
@@ -113,7 +113,7 @@ func (r *ingestRole) setUpTranscoding(node *Node, config *ingest.Config, factory
 	pool := &r.transcoders
 	pool.PeerDialer, pool.ListPeers = node.peerDialer, func(channel string) []topology.Node {
 		return slices.DeleteFunc(topology.RankNodes(channel, node.directory.ListNodes(topology.RoleIngest)), func(peer topology.Node) bool {
-			return peer.IsDraining || peer.Name == node.self.Name || peer.Location != node.self.Location
+			return peer.IsDraining || peer.Name == node.self.Name || peer.Location != node.self.Location || peer.Region != node.self.Region
 		})
 	}
 	pool.RegisterService(node.peerServer, node.isDraining.Load)
@@ -125,6 +125,16 @@ func (r *ingestRole) setUpTranscoding(node *Node, config *ingest.Config, factory
 	pool.OnRestart = factory.NewCounter(prometheus.CounterOpts{
 		Name: "vaselka_ingest_transcoder_restarts_total", Help: "ffmpeg processes that exited or hung, and were replaced.",
 	}).Inc
+	transcodedSeconds := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "vaselka_ingest_transcoded_seconds_total", Help: "Video that this node has transcoded, by the encoder's effort.",
+	}, []string{"effort"})
+	rungSeconds := factory.NewCounter(prometheus.CounterOpts{
+		Name: "vaselka_ingest_encoded_rung_seconds_total", Help: "Video that this node has encoded, summed over the rungs in demand.",
+	})
+	pool.OnEncoded = func(effortName string, rungCount int, seconds float64) {
+		transcodedSeconds.WithLabelValues(effortName).Add(seconds)
+		rungSeconds.Add(float64(rungCount) * seconds)
+	}
 	config.ObserveTranscoderDelay = factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "vaselka_ingest_transcoder_delay_seconds", Help: "Time from the arrival of a picture to its output on all rungs.",
 		Buckets: []float64{.01, .02, .035, .05, .075, .1, .15, .2, .25, .35, .5, 1, 2},

@@ -62,12 +62,12 @@ func (r *originRole) setUp(node *Node) error {
 		}
 		return nil
 	})
-	tree := node.addFanout(fanout.Config{Source: accessSource{logs, channels.Cached}, DirectEdgeLimit: r.directEdgeLimit})
 	broadcasts := origin.New(origin.Config{
 		Self: node.self, Directory: node.directory, Channels: channels, Etcd: node.etcd, Replication: logs, PeerDialer: node.peerDialer,
 		MaxChannelBitrate: int(r.port.maxChannelMbps) * 1e6,
 		IdleTimeout:       r.idleTimeout, Logger: node.logger, Registerer: node.registry,
 	})
+	tree := node.addFanout(fanout.Config{Source: accessSource{logs, channels.Cached}, OnWatchedRungs: broadcasts.ObserveAudience, DirectEdgeLimit: r.directEdgeLimit})
 	if acceptsHosts {
 		hosts, err := r.port.addServer(node, ingest.Config{Channels: channels, Origin: broadcasts, RecordRefusal: broadcasts.RecordRefusal})
 		if err != nil {

@@ -52,6 +52,7 @@ type broadcast struct {
 	// startTime is read once, and time adds monotonic time to it, so a step of the wall clock changes nothing.
 	startTime           time.Time
 	authorizationChecks chan struct{}
+	audience            audienceState
 	health              health
 
 	mutex fairMutex

@@ -249,6 +249,7 @@ func (b *broadcast) confirmFinishIfCommitted() {
 
 func (b *broadcast) acknowledgeRecord(header *media.Header, progress packager.Progress) {
 	if conn := b.session.conn; conn != nil && conn.Hello.SessionID == progress.SessionID {
+		b.reportAudience()
 		acknowledgement := native.Acknowledgement{
 			NextEntry: progress.NextEntry,
 			Timeline:  header.Timeline,

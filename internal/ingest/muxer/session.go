@@ -49,7 +49,7 @@ func (s *session) findRung(track *videoTrack) *rung {
 
 // changesFormat reports whether a keyframe of the rung has other parameter sets or another display than the session.
 func (r *rung) changesFormat(keyframe *queuedFrame) bool {
-	return !bytes.Equal(keyframe.sps.Unit, r.sps.Unit) || !bytes.Equal(keyframe.pps.Unit, r.pps.Unit) || keyframe.display != r.display
+	return !keyframe.IsSubstitute && (!bytes.Equal(keyframe.sps.Unit, r.sps.Unit) || !bytes.Equal(keyframe.pps.Unit, r.pps.Unit) || keyframe.display != r.display)
 }
 
 // findAudioFormat returns the format of the audio that accompanies a keyframe with the given time.
@@ -104,11 +104,12 @@ func (r *rung) describe() media.VideoTrack {
 		width, height = height, width
 	}
 	return media.VideoTrack{SPS: r.sps.Unit, PPS: r.pps.Unit, Display: r.display, Rung: media.Rung{
-		Name:    fmt.Sprintf("%dp", min(width, height)),
-		Width:   width,
-		Height:  height,
-		Bitrate: (r.bitrate/bitrateGranularity + 1) * bitrateGranularity,
-		Codecs:  fmt.Sprintf("avc1.%x", r.sps.Unit[1:4]),
+		Name:         fmt.Sprintf("%dp", min(width, height)),
+		Width:        width,
+		Height:       height,
+		Bitrate:      (r.bitrate/bitrateGranularity + 1) * bitrateGranularity,
+		Codecs:       fmt.Sprintf("avc1.%x", r.sps.Unit[1:4]),
+		IsTranscoded: r.track.assembler.declared.Rung.IsTranscoded,
 	}}
 }
 

@@ -49,20 +49,24 @@ func (j *job) buildDecoderArguments() string {
 		formatOutput(timesOutput, "-map [times] %s -f framecrc", rawOptions)
 }
 
-// buildEncoderArguments selects frame threads, without which ffmpeg 5 encodes one rung after another. Each thread but the
-// first delays the output by one frame. See journal/transcoder.md.
-func (j *job) buildEncoderArguments(encoder string, rungs []rung) string {
+func (j *job) buildEncoderArguments(encoder string, selected encoding) string {
+	rungs := j.selectRungs(selected.Rungs)
 	arguments := commonOptions + " -threads 1" + inputOptions + " -filter_complex " + buildLadderGraph(rungs)
 	for index, output := range rungs {
-		// A buffer of half a second keeps the part with the keyframe small. An even time in milliseconds asks for a keyframe.
-		arguments += formatOutput(firstRungOutput+index,
-			"-map [rung%d] -b:v %d -maxrate %[2]d -bufsize %d -g 600 -bf 0 -force_key_frames expr:not(mod(round(t*1000),2)) -thread_type frame -threads %d -c:v %s"+
-				videoTiming+flvOptions, index, output.VideoBitrate, output.VideoBitrate/2, calculateThreadCount(output.pictureSize, 2), encoder)
+		// An even time in milliseconds asks for a keyframe.
+		arguments += formatOutput(firstRungOutput+index, "-map [rung%d] -g 600 -bf 0 -force_key_frames expr:not(mod(round(t*1000),2)) %s"+videoTiming+flvOptions,
+			index, selected.Effort.buildCodecOptions(encoder, output))
 	}
 	return arguments + formatOutput(thumbnailOutput, "-map 0:v -vf %s -c:v mjpeg -q:v 8 -threads 1 -f mpjpeg"+videoTiming, j.buildThumbnailGraph())
 }
 
-func buildAudioArguments() string {
-	return commonOptions + inputOptions +
-		formatOutput(0, "-af aformat=channel_layouts=mono|stereo:sample_rates=44100|48000 -c:a aac -b:a %d"+flvOptions, audioBitrate)
+// buildAudioArguments has a second output for reduced audio. That has the same configuration, so that a player can change rungs, and
+// the same signal in both channels, so that its bits go to the 7 kHz of speech.
+func buildAudioArguments(hasReducedAudio bool) string {
+	const options = "-af aformat=channel_layouts=mono|stereo:sample_rates=44100|48000%s -c:a aac -b:a %d" + flvOptions
+	arguments := commonOptions + inputOptions + formatOutput(0, options, "", audioBitrate)
+	if hasReducedAudio {
+		arguments += formatOutput(1, options, ",aeval=(val(0)+val(nb_in_channels-1))/2:c=same -aac_coder fast -aac_ms 1 -aac_pns 0 -aac_is 0 -cutoff 7000", reducedAudioBitrate)
+	}
+	return arguments
 }

@@ -14,12 +14,18 @@ type runner func(ctx context.Context, commands <-chan *command, handleResult fun
 
 // command has exactly one of its first four fields. Its fields are exported because it is sent to other nodes as JSON.
 type command struct {
-	Picture *pictureCommand `json:",omitempty"`
-	Frame   *frameCommand   `json:",omitempty"`
-	Audio   *audioCommand   `json:",omitempty"`
-	// Rungs replaces the encoded rungs, from the next keyframe.
-	Rungs []rung `json:",omitempty"`
-	data  []byte
+	Picture  *pictureCommand  `json:",omitempty"`
+	Frame    *frameCommand    `json:",omitempty"`
+	Audio    *audioCommand    `json:",omitempty"`
+	Audience *audienceCommand `json:",omitempty"`
+	data     []byte
+}
+
+// audienceCommand precedes a pipeline's first frame, and changes its encoding from the next keyframe.
+type audienceCommand struct {
+	media.Audience
+	// NeedsTracks, in the first one, asks for every rung at least once, because their parameter sets are unknown.
+	NeedsTracks bool `json:",omitempty"`
 }
 
 // pictureCommand decodes its command's data.
@@ -54,14 +60,14 @@ type resultKind int
 
 // Each frame has one of the first four results, unless the pipeline fails first. Only those of resultEncoded are in order.
 const (
-	// resultEncoded has a payload for each rung.
+	// resultEncoded has a payload for each rung, which is empty unless the rung is encoded.
 	resultEncoded resultKind = iota
 	// resultUndecodable reports that the decoder has passed the frame's picture without an output.
 	resultUndecodable
 	// resultSkipped reports that the frame waited too long, and resultOmitted that the encoder gave no usable output for it.
 	resultSkipped
 	resultOmitted
-	// resultAudio has an AAC frame, resultAudioConfig the configuration of the next ones, and resultThumbnail a JPEG image.
+	// resultAudio has an AAC frame and perhaps its reduced form, resultAudioConfig the configuration of the next ones, and resultThumbnail a JPEG image.
 	resultAudio
 	resultAudioConfig
 	resultThumbnail
@@ -72,8 +78,10 @@ type result struct {
 	Kind resultKind
 	// Index is that of a frame, or the low 31 bits of the position of audio.
 	Index int64
-	// Tracks is set in the first encoded frame of each encoder.
+	// Tracks is set in the first encoded frame of each encoder, and is parallel to its payloads.
 	Tracks []media.VideoTrack `json:",omitempty"`
+	// WithheldRungs are requested, but not encoded for lack of CPU time.
+	WithheldRungs media.RungSet `json:",omitempty"`
 	// Keyframes is the schedule after an encoded frame.
 	Keyframes pacer.KeyframeSchedule `json:",omitzero"`
 	payloads  [][]byte

@@ -23,7 +23,8 @@ const maxPendingFrameCount = 16
 // encoder encodes decoded pictures on a set of rungs. It can start and end at any frame, while the decoder keeps running.
 type encoder struct {
 	*process
-	rungs []rung
+	encoding encoding
+	job      *job
 	// pending holds the frames whose output is due, in order. isCollected is closed after the result of the last one.
 	pending     chan pendingFrame
 	isCollected chan struct{}
@@ -36,6 +37,7 @@ type encoder struct {
 type pendingFrame struct {
 	index, packetTime int64
 	keyframes         pacer.KeyframeSchedule
+	withheldRungs     media.RungSet
 }
 
 // rungReader reads the output of one rung.
@@ -46,13 +48,13 @@ type rungReader struct {
 	next packet
 }
 
-func startEncoder(group *processGroup, work *job, rungs []rung, handleResult func(*result)) (*encoder, error) {
-	size := work.topRung().pictureSize
-	started, err := group.startProcess("encoder", work.buildEncoderArguments(group.pool.Encoder, rungs), firstRungOutput+len(rungs), calculateMemoryLimit(size, rungs))
+func startEncoder(group *processGroup, work *job, selected encoding, handleResult func(*result)) (*encoder, error) {
+	size, rungs := work.topRung().pictureSize, work.selectRungs(selected.Rungs)
+	started, err := group.startProcess("encoder", work.buildEncoderArguments(group.pool.Encoder, selected), firstRungOutput+len(rungs), calculateMemoryLimit(size, rungs))
 	if err != nil {
 		return nil, err
 	}
-	e := &encoder{process: started, rungs: rungs, pending: make(chan pendingFrame, maxPendingFrameCount), isCollected: make(chan struct{}), hasEnded: make(chan struct{})}
+	e := &encoder{process: started, encoding: selected, job: work, pending: make(chan pendingFrame, maxPendingFrameCount), isCollected: make(chan struct{}), hasEnded: make(chan struct{})}
 	group.tasks.Go(func() {
 		defer close(e.hasEnded)
 		readThumbnails(e.outputs[thumbnailOutput], func(image []byte) { handleResult(&result{Kind: resultThumbnail, payloads: [][]byte{image}}) })
@@ -63,26 +65,26 @@ func startEncoder(group *processGroup, work *job, rungs []rung, handleResult fun
 		readers[index].packets = packets
 		group.tasks.Go(func() {
 			defer close(packets)
-			readTags(e.outputs[firstRungOutput+index], func(received packet) {
+			for received := range listTags(e.outputs[firstRungOutput+index]) {
 				select {
 				case packets <- received:
 				case <-e.isCollected:
 				}
-			})
+			}
 		})
 	}
 	group.tasks.Go(func() { e.collectResults(readers, handleResult) })
 	return e, e.write(buildStreamHeader(buildRawVideoTrack(size, work.Source.describeOutputColors())))
 }
 
-func (e *encoder) encodeFrame(frame *frameCommand, samples []byte, keyframes *pacer.KeyframeSchedule) error {
+func (e *encoder) encodeFrame(frame *frameCommand, samples []byte, keyframes *pacer.KeyframeSchedule, withheldRungs media.RungSet) error {
 	packetTime := e.duration / ticksPerMillisecond &^ 1
 	if !keyframes.AddFrame(frame.StartTime, frame.Duration, frame.FollowsLoss, e.duration == 0) {
 		packetTime |= 1
 	}
 	e.duration += frame.Duration
 	select {
-	case e.pending <- pendingFrame{frame.Index, packetTime, *keyframes}:
+	case e.pending <- pendingFrame{frame.Index, packetTime, *keyframes, withheldRungs}:
 		return e.write(buildBlockHeader(packetTime, true, len(samples)), samples)
 	case <-e.isCollected:
 		return e.explainError(io.EOF)
@@ -102,6 +104,15 @@ func (e *encoder) finish() error {
 	return e.group.ctx.Err()
 }
 
+// discard ends an encoder that has had no frame. e may be nil.
+func (e *encoder) discard() {
+	if e != nil {
+		e.closeInput()
+		close(e.pending)
+		e.stop()
+	}
+}
+
 // collectResults joins the rungs, so that a failure ends them all at the same frame.
 func (e *encoder) collectResults(readers []rungReader, handleResult func(*result)) {
 	defer close(e.isCollected)
@@ -115,24 +126,29 @@ func (e *encoder) collectResults(readers []rungReader, handleResult func(*result
 		if !isOpen {
 			return
 		}
-		encoded, isUsable := &result{Kind: resultEncoded, Index: frame.index, Keyframes: frame.keyframes}, true
-		for index := range readers {
-			data, hasEnded := readers[index].takePicture(frame.packetTime)
+		encoded := &result{Kind: resultEncoded, Index: frame.index, Keyframes: frame.keyframes, WithheldRungs: frame.withheldRungs, payloads: make([][]byte, len(e.job.Rungs))}
+		if !hasTracks {
+			encoded.Tracks = make([]media.VideoTrack, len(e.job.Rungs))
+		}
+		isUsable, remaining := true, readers
+		for index, output := range e.job.Rungs {
+			if !e.encoding.Rungs.Contains(index) {
+				continue
+			}
+			data, hasEnded := remaining[0].takePicture(frame.packetTime)
 			if hasEnded {
 				return
+			} else if !hasTracks {
+				encoded.Tracks[index] = remaining[0].track
+				encoded.Tracks[index].Rung = media.Rung{Bitrate: output.VideoBitrate + output.AudioBitrate, IsTranscoded: true}
 			}
-			encoded.payloads = append(encoded.payloads, data)
+			encoded.payloads[index], remaining = data, remaining[1:]
 			isUsable = isUsable && data != nil && (!needsKeyframe || bitstream.InspectFrame(media.VideoH264, data).IsRandomAccess)
 		}
 		if needsKeyframe = !isUsable; needsKeyframe {
-			handleResult(&result{Kind: resultOmitted, Index: frame.index})
-			continue
+			encoded = &result{Kind: resultOmitted, Index: frame.index}
 		}
-		for index := 0; index < len(readers) && !hasTracks; index++ {
-			readers[index].track.Rung.Bitrate = e.rungs[index].VideoBitrate + audioBitrate
-			encoded.Tracks = append(encoded.Tracks, readers[index].track)
-		}
-		hasTracks = true
+		hasTracks = hasTracks || isUsable
 		handleResult(encoded)
 	}
 }

@@ -37,7 +37,7 @@ func (p *Pool) holdJob(work *job) (release func(), _ error) {
 	if err := p.checkExecutable(); err != nil {
 		return nil, err
 	}
-	held := &reservation{channel: work.Channel, estimatedCores: work.estimateCores()}
+	held := &reservation{channel: work.Channel, estimatedCores: p.estimateLadderCores(work)}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err := p.checkCapacity(held.channel, held.estimatedCores); err != nil {

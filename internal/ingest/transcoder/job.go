@@ -18,9 +18,8 @@ const (
 	// Pictures whose aspect ratios differ by at most shapeTolerance are stretched to the same rungs.
 	shapeTolerance = 0.03
 
-	// The cores that a megapixel costs at 30 frames/s with DefaultEncoder. See journal/transcoder.md.
+	// The cores that a megapixel costs at 30 frames/s. See journal/transcoder.md.
 	decodeCoresPerMegapixel      = 0.2
-	encodeCoresPerMegapixel      = 0.4
 	toneMappingCoresPerMegapixel = 0.15
 
 	// The memory that ffmpeg may map allows for its threads' stacks, and for 16 reference pictures in 10-bit 4:4:4.
@@ -70,7 +69,7 @@ type job struct {
 	Channel string
 	// Source describes the largest pictures of the input.
 	Source sourceFormat
-	// Rungs are encoded from the start. Decoded pictures have the size of the last one.
+	// Rungs is the whole ladder. Decoded pictures have the size of the last one.
 	Rungs []rung
 	// IsHold asks only for the job's capacity.
 	IsHold bool
@@ -107,12 +106,19 @@ func sumMegapixels(rungs []rung) (sum float64) {
 	return sum
 }
 
-func (j *job) estimateCores() float64 {
-	cores := decodeCoresPerMegapixel*j.Source.codedSize().megapixels() + encodeCoresPerMegapixel*sumMegapixels(j.Rungs)
-	if j.Source.needsColorConversion() {
-		cores += toneMappingCoresPerMegapixel * j.topRung().megapixels()
+// isEquivalent reports whether other has the same output.
+func (j *job) isEquivalent(other *job) bool {
+	return j.Source == other.Source && slices.Equal(j.Rungs, other.Rungs)
+}
+
+// selectRungs returns the rungs whose indexes are in selected.
+func (j *job) selectRungs(selected media.RungSet) (rungs []rung) {
+	for index, output := range j.Rungs {
+		if selected.Contains(index) {
+			rungs = append(rungs, output)
+		}
 	}
-	return cores
+	return rungs
 }
 
 func calculateMemoryLimit(input pictureSize, outputs []rung) uint64 {

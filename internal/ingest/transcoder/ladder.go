@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// audioBitrate is that of the one audio track, which every rung carries.
-	audioBitrate = 48_000
+	// Every rung has audio of audioBitrate, except a lowest one of up to maxReducedBitrate.
+	audioBitrate, reducedAudioBitrate = 48_000, 24_000
+	maxReducedBitrate                 = 150_000
 	// minSizeRatio is how much larger than the highest fitting rung a source must be to get a rung of its own size.
 	minSizeRatio = 1.1
 	// maxAspectRatio is above that of any phone. A wider picture gets the long side of a rung of that shape.
@@ -16,9 +17,9 @@ const (
 )
 
 // DefaultLadder is the ladder of a channel that sets none. Its lowest rung decides how many viewers on weak links see a
-// deal in time. See journal/transcoder.md.
+// deal in time. With its container it has 130 kbit/s. See journal/encoder-effort.md.
 var DefaultLadder = []media.RungTarget{
-	{ShortSide: 240, Bitrate: 200_000},
+	{ShortSide: 240, Bitrate: 115_000},
 	{ShortSide: 360, Bitrate: 700_000},
 	{ShortSide: 480, Bitrate: 1_400_000},
 	{ShortSide: 720, Bitrate: 2_800_000},
@@ -36,7 +37,7 @@ func (s pictureSize) megapixels() float64 { return float64(s.Width) * float64(s.
 // rung is one video output of ffmpeg.
 type rung struct {
 	pictureSize
-	VideoBitrate int
+	VideoBitrate, AudioBitrate int
 }
 
 // fitLadder returns the rungs for a source, in ascending order. None is larger than the source, and all have its shape.
@@ -52,9 +53,14 @@ func fitLadder(targets []media.RungTarget, source pictureSize) (rungs []rung) {
 		}
 		// The bitrate of a given quality grows with the pixel count to the power of 0.75.
 		share := math.Pow(float64(shortSide)/float64(target.ShortSide), 1.5)
+		ownAudioBitrate := audioBitrate
+		if len(rungs) == 0 && target.Bitrate <= maxReducedBitrate {
+			ownAudioBitrate = reducedAudioBitrate
+		}
 		rungs = append(rungs, rung{
 			pictureSize:  pictureSize{scaleSide(source.Width), scaleSide(source.Height)},
-			VideoBitrate: int(share * float64(target.Bitrate-audioBitrate)),
+			VideoBitrate: int(share * float64(target.Bitrate-ownAudioBitrate)),
+			AudioBitrate: ownAudioBitrate,
 		})
 		previousSide = shortSide
 	}

@@ -1,11 +1,11 @@
 package transcoder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"vaselka/internal/media"
-	"vaselka/internal/media/bitstream"
 )
 
 // Output is one frame of every rung, or one audio frame. Audio precedes the video frame in which it starts, unless it is late.
@@ -35,7 +35,7 @@ func (t *Transcoder) GetStatus() Status {
 	defer t.mutex.Unlock()
 	return Status{
 		Delay: max(min(t.load.delay, t.load.lag+media.PartTarget), t.measureLag(0, time.Now())), DroppedShare: t.load.dropped.share,
-		UndecodableShare: max(t.video.undecodable.share, t.rejected.share), PeerName: t.run.peerName, Problem: t.run.problem,
+		UndecodableShare: max(t.video.undecodable.share, t.rejected.share), PeerName: t.run.peerName, Problem: cmp.Or(t.run.problem, t.rungs.describeProblem()),
 	}
 }
 
@@ -107,8 +107,11 @@ func (t *Transcoder) resolveResult(received *result, now time.Time) []Output {
 		// The next pipeline encodes the last audio again, which this one would pad with silence.
 		if t.run.needsNextJob {
 			return nil
-		} else if decodeTime, isNew := t.audio.resolveOutput(received.Index); isNew {
-			frames := []media.Frame{{Track: media.AudioTrack, DecodeTime: decodeTime, Data: slices.Concat(received.payloads...)}}
+		} else if decodeTime, isNew := t.audio.resolveOutput(received.Index); isNew && len(received.payloads) > 0 {
+			frames := []media.Frame{{Track: media.AudioTrack, DecodeTime: decodeTime, Data: slices.Clone(received.payloads[0])}}
+			if reduced := slices.Concat(received.payloads[1:]...); len(reduced) > 0 && len(reduced) <= len(frames[0].Data) {
+				frames[0].ReducedData = reduced
+			}
 			t.pendingAudio = append(t.pendingAudio[max(len(t.pendingAudio)-maxAudioFrameCount, 0):], Output{Format: media.Format{AudioConfig: t.audioConfig}, Frames: frames})
 		}
 		return t.releaseAudio()
@@ -120,9 +123,9 @@ func (t *Transcoder) resolveResult(received *result, now time.Time) []Output {
 func (t *Transcoder) resolveFrame(received *result, now time.Time) []Output {
 	position, isFound := t.video.findFrame(received.Index)
 	if received.Tracks != nil {
-		t.format.Video = received.Tracks
+		t.format.Video = t.rungs.addTracks(&t.run.job, received.Tracks)
 	}
-	if !isFound || received.Kind == resultEncoded && len(received.payloads) != len(t.format.Video) {
+	if !isFound || received.Kind == resultEncoded && (len(t.format.Video) == 0 || len(received.payloads) != len(t.format.Video) || len(received.payloads[0]) == 0) {
 		return nil
 	}
 	frame := t.video.frames[position]
@@ -144,17 +147,11 @@ func (t *Transcoder) resolveFrame(received *result, now time.Time) []Output {
 		t.audioStartTime = frame.startTime
 	}
 	t.keyframes, t.nextOutputIndex, t.failureCount = received.Keyframes, frame.index+1, 0
-	outputs, frames := t.releaseAudio(), make([]media.Frame, len(received.payloads))
-	for index, data := range received.payloads {
-		if len(frame.captions) > 0 {
-			data = bitstream.InsertCaptions(data, frame.captions)
-		}
-		frames[index] = media.Frame{
-			Track: index, DecodeTime: frame.startTime, Duration: uint32(frame.duration), CaptureTime: frame.captureTime, FollowsLoss: followsLoss,
-			IsKeyframe: bitstream.InspectFrame(media.VideoH264, data).IsRandomAccess, Data: data,
-		}
-	}
-	return append(outputs, Output{Format: t.describeFormat(), Frames: frames, Delay: t.load.delay})
+	t.rungs.withheld = received.WithheldRungs
+	frames := t.rungs.buildFrames(received.payloads, frame.captions, media.Frame{
+		DecodeTime: frame.startTime, Duration: uint32(frame.duration), CaptureTime: frame.captureTime, FollowsLoss: followsLoss,
+	})
+	return append(t.releaseAudio(), Output{Format: t.describeFormat(), Frames: frames, Delay: t.load.delay})
 }
 
 // releaseAudio returns the audio that starts before the end of the output video, without that beside lost video.

@@ -7,11 +7,12 @@ import (
 	"sync"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
 	"vaselka/internal/transport/wire"
 )
 
-// DefaultEncoder holds the ffmpeg options of a software encoder without lookahead or reordering.
-const DefaultEncoder = "libx264 -preset veryfast -tune zerolatency -sc_threshold 0"
+// DefaultEncoder is the only encoder whose options follow the audience.
+const DefaultEncoder = "libx264"
 
 const (
 	// maxChannelTranscoderCount lets a host reconnect before its previous connection is known to be dead.
@@ -20,6 +21,8 @@ const (
 	usageHeadroom = 1.5
 	// usageDecay is the share of the recent usage that remains after a lower sample.
 	usageDecay = 0.7
+	// costFactorWeight is that of one sample.
+	costFactorWeight = 0.25
 )
 
 // Pool holds a node's transcoding settings, and admits ffmpeg processes by their cost.
@@ -33,6 +36,8 @@ type Pool struct {
 	IsConfined bool
 	// OnRestart is called each time that an ffmpeg process is replaced after a failure.
 	OnRestart func()
+	// OnEncoded, if set, is called for each frame that this node encodes, with the name of its effort.
+	OnEncoded func(effortName string, rungCount int, seconds float64)
 	// ListPeers, if set, returns the other nodes that may run a channel's ffmpeg, in order of preference.
 	ListPeers  func(channel string) []topology.Node
 	PeerDialer wire.Dialer
@@ -47,7 +52,12 @@ type Pool struct {
 type reservation struct {
 	channel string
 	// estimatedCores is the cost of ordinary video of the job's sizes, and usedCores the recent peak of the process.
+	// Neither has the cost of the high effort, which gives way to a new host.
 	estimatedCores, usedCores float64
+	// claim has no job while no pipeline runs.
+	claim claim
+	// peakEstimate is the highest estimated cost of the pipeline's encodings since the newest sample.
+	peakEstimate float64
 }
 
 func (r *reservation) cores() float64 {
@@ -101,7 +111,7 @@ func (p *Pool) reserve(reserved *reservation, cores float64) error {
 		}
 		p.reservations = append(p.reservations, reserved)
 	}
-	reserved.estimatedCores, reserved.usedCores = cores, cores
+	reserved.estimatedCores, reserved.usedCores, reserved.claim = cores, cores, claim{costFactor: 1}
 	return nil
 }
 
@@ -123,10 +133,37 @@ func (p *Pool) checkCapacity(channel string, cores float64) error {
 
 var errChannelBusy = fmt.Errorf("the channel already has %d transcoders", maxChannelTranscoderCount)
 
+// estimateLadderCores returns the cost by which a job is admitted.
+func (p *Pool) estimateLadderCores(work *job) float64 {
+	return work.estimateCores(p.Encoder, encoding{media.AllRungs, effortNormal})
+}
+
 func (p *Pool) recordUsage(reserved *reservation, cores float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if own := &reserved.claim; own.job != nil {
+		costFactor := cores / reserved.peakEstimate
+		own.costFactor += costFactorWeight * (costFactor - own.costFactor)
+		reserved.peakEstimate = own.job.estimateCores(p.Encoder, own.current)
+		cores = costFactor * own.job.estimateCores(p.Encoder, encoding{own.current.Rungs, effortNormal})
+	}
 	reserved.usedCores = max(cores, usageDecay*reserved.usedCores)
+}
+
+// selectEncoding updates the claim of a pipeline that runs current, and returns what it may encode beside the node's other pipelines.
+func (p *Pool) selectEncoding(reserved *reservation, work *job, audience media.Audience, maxEstimate float64, current encoding) encoding {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	reserved.claim = claim{work, audience, maxEstimate, reserved.claim.costFactor, current}
+	reserved.peakEstimate = max(reserved.peakEstimate, work.estimateCores(p.Encoder, current))
+	// A channel's other pipeline does not count, because only one can stay on the air.
+	claims := []*claim{}
+	for _, other := range p.reservations {
+		if other == reserved || other.claim.job != nil && other.channel != reserved.channel {
+			claims = append(claims, &other.claim)
+		}
+	}
+	return allocateCores(p.Encoder, p.CapacityCores, claims)[&reserved.claim]
 }
 
 func (p *Pool) release(reserved *reservation) {

@@ -10,7 +10,7 @@ import (
 )
 
 func newTestPool() *Pool {
-	return &Pool{Executable: os.Args[0], CapacityCores: 3}
+	return &Pool{Executable: os.Args[0], Encoder: "libx264 -preset veryfast", CapacityCores: 3}
 }
 
 func TestPoolAdmitsByCapacity(t *testing.T) {

@@ -3,7 +3,6 @@ package transcoder
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"vaselka/internal/media"
@@ -26,7 +25,9 @@ type run struct {
 	hasFrame                                         bool
 	nextPictureID, nextFrameIndex, nextAudioPosition int64
 	audioFormat                                      *audioFormat
-	rungs                                            []rung
+	// audience is nil until the first command. needsTracks is that of this command.
+	audience    *media.Audience
+	needsTracks bool
 	// resultIndex is the highest of any frame's result. passedPictureID is that frame's picture, which the decoder has passed.
 	resultIndex, passedPictureID int64
 }
@@ -37,9 +38,9 @@ func (t *Transcoder) sendCommands(now time.Time) {
 	if r == nil || r.isClosed || r.ctx.Err() != nil {
 		return
 	}
-	if rungs := r.selectRungs(t.encodedLadder); !slices.Equal(rungs, r.rungs) {
-		r.rungs = rungs
-		r.send(&command{Rungs: rungs})
+	if audience := t.audience.getAudience(now); r.audience == nil || audience != *r.audience {
+		r.audience = &audience
+		r.send(&command{Audience: &audienceCommand{audience, r.needsTracks}})
 	}
 	for _, frame := range t.audio.frames[t.audio.findFrame(r.nextAudioPosition):] {
 		next := &audioCommand{Position: frame.position}
@@ -105,14 +106,6 @@ func (t *Transcoder) findDueFrame() *plannedFrame {
 		return &t.video.frames[position+maxHeldFrameCount]
 	}
 	return nil
-}
-
-// selectRungs fits a ladder to the decoded pictures. An empty one stands for the job's.
-func (r *run) selectRungs(ladder []media.RungTarget) []rung {
-	if len(ladder) == 0 {
-		return r.Rungs
-	}
-	return fitLadder(ladder, r.topRung().pictureSize)
 }
 
 func (r *run) send(next *command) {

@@ -38,7 +38,7 @@ const (
 	placementTimeout  = 30 * time.Second
 	// refitDelay is the time in ticks for which a ladder outlasts its source's size, which spares an adapting source discontinuities.
 	refitDelay = 60 * media.Timescale
-	// maxHeldFrameCount is the number of frames that an encoder's threads may hold until further ones arrive.
+	// maxHeldFrameCount is the number of frames that an encoder's threads and its lookahead may hold until further ones arrive.
 	maxHeldFrameCount = maxThreadCount
 	// maxBacklogAge is the wait of a frame at which the decoder is taken to be slower than real time.
 	maxBacklogAge = 4 * progressTimeout
@@ -94,7 +94,7 @@ type Transcoder struct {
 	mutex         sync.Mutex
 	video         videoPlan
 	audio         audioPlan
-	encodedLadder []media.RungTarget
+	audience      audienceHold
 	isInputClosed bool
 	failureCount  int
 	// run is nil until the first keyframe.
@@ -102,6 +102,7 @@ type Transcoder struct {
 
 	// These describe the output. audioConfig is that of the newest encoded audio, and pendingAudio waits for its video.
 	format                          media.Format
+	rungs                           rungFiller
 	keyframes                       pacer.KeyframeSchedule
 	nextOutputIndex, audioStartTime int64
 	audioConfig                     []byte
@@ -155,12 +156,12 @@ func (t *Transcoder) Write(declared media.Format, frames []media.Frame) (isStart
 	return t.run != nil, nil
 }
 
-// SetEncodedLadder replaces the encoder at the next keyframe, while the decoder keeps running. No rung is larger than those of
-// Config.Ladder, which an empty ladder restores.
-func (t *Transcoder) SetEncodedLadder(ladder []media.RungTarget) {
+// SetAudience selects the rungs that are encoded, and the effort, from the next keyframe. Any other rung has the frames of the
+// nearest lower one. Its rungs are indexes of Output.Format.Video.
+func (t *Transcoder) SetAudience(audience media.Audience) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.encodedLadder = slices.Clone(ladder)
+	t.audience.addReport(audience, time.Now())
 	t.sendCommands(time.Now())
 }
 
@@ -178,7 +179,10 @@ func (t *Transcoder) planJob() job {
 
 // startRun replaces the current run. The caller holds the mutex, and then calls sendCommands.
 func (t *Transcoder) startRun(placed *placement, now time.Time) *run {
-	t.run = &run{placement: placed, commands: make(chan *command, 2*maxQueuedCommandCount), startTime: t.video.decodeTime, rungs: placed.Rungs, resultIndex: -1}
+	t.run = &run{placement: placed, commands: make(chan *command, 2*maxQueuedCommandCount), startTime: t.video.decodeTime, resultIndex: -1}
+	if t.run.needsTracks = !t.rungs.job.isEquivalent(&placed.job); t.run.needsTracks {
+		t.audience.holdRungs(media.AllRungs, now.Add(startHoldDuration))
+	}
 	t.run.ctx, t.run.stop = context.WithCancelCause(t.ctx)
 	t.load.outputTime = cmp.Or(t.load.outputTime, now)
 	return t.run

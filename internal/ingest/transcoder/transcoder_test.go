@@ -56,7 +56,7 @@ func runStreamTest(t *testing.T, run func(t *testing.T, s *testStream)) {
 
 func (s *testStream) startPipeline() {
 	s.startRun(&placement{job: s.planJob()}, time.Now())
-	s.pipeline, s.decoded, s.waiting, s.audio, s.format.Video = pipeline{}, nil, nil, nil, make([]media.VideoTrack, 1)
+	s.pipeline, s.decoded, s.waiting, s.audio, s.format.Video = pipeline{}, nil, nil, nil, s.rungs.addTracks(&s.run.job, make([]media.VideoTrack, 1))
 	s.write()
 }
 

@@ -2,6 +2,7 @@ package fmp4
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"vaselka/internal/media"
 )
@@ -33,10 +34,10 @@ const (
 const (
 	boxHeaderSize      = 8
 	fragmentHeaderSize = 16 // mfhd
-	trackHeaderSize    = 16 // tfhd
+	trackHeaderSize    = 20 // tfhd
 	decodeTimeSize     = 20 // tfdt
 	runHeaderSize      = 20 // trun
-	runEntrySize       = 16
+	fieldSize          = 4
 )
 
 // Fragment is one part of one rung: a moof box and an mdat box.
@@ -52,14 +53,15 @@ type Fragment struct {
 // AppendSlices appends the byte slices whose concatenation is the fragment, and returns their total size. All but
 // the first alias the frames' data, so that the caller copies each frame once, to wherever the fragment belongs.
 func (f *Fragment) AppendSlices(slices [][]byte) (_ [][]byte, size int) {
-	moofSize := boxHeaderSize + fragmentHeaderSize + getTrackBoxSize(f.Video) + getTrackBoxSize(f.Audio)
+	video, audio := newRun(videoTrackID, f.Video), newRun(audioTrackID, f.Audio)
+	moofSize := boxHeaderSize + fragmentHeaderSize + video.getTrackBoxSize() + audio.getTrackBoxSize()
 	videoSize, audioSize := sumDataSizes(f.Video), sumDataSizes(f.Audio)
 	dataOffset := moofSize + boxHeaderSize
 
 	boxes := appendBox(make([]byte, 0, dataOffset), moofSize, "moof")
 	boxes = appendBox(boxes, fragmentHeaderSize, "mfhd", 0, f.SequenceNumber)
-	boxes = f.appendTrackBox(boxes, videoTrackID, f.Video, dataOffset)
-	boxes = f.appendTrackBox(boxes, audioTrackID, f.Audio, dataOffset+videoSize)
+	boxes = video.appendTrackBox(boxes, f.TimeOffset, dataOffset)
+	boxes = audio.appendTrackBox(boxes, f.TimeOffset, dataOffset+videoSize)
 	slices = append(slices, appendBox(boxes, boxHeaderSize+videoSize+audioSize, "mdat"))
 	for _, frames := range [][]media.Frame{f.Video, f.Audio} {
 		for index := range frames {
@@ -72,38 +74,68 @@ func (f *Fragment) AppendSlices(slices [][]byte) (_ [][]byte, size int) {
 // DataSize returns the total size of the frames.
 func (f *Fragment) DataSize() int { return sumDataSizes(f.Video) + sumDataSizes(f.Audio) }
 
-func (f *Fragment) appendTrackBox(boxes []byte, trackID uint32, frames []media.Frame, dataOffset int) []byte {
-	if len(frames) == 0 {
-		return boxes
-	}
-	const runFlags = runHasDataOffset | runHasDuration | runHasSize | runHasFlags | runHasCompositionOffset
-	decodeTime := uint64(frames[0].DecodeTime + f.TimeOffset)
-	boxes = appendBox(boxes, getTrackBoxSize(frames), "traf")
-	boxes = appendBox(boxes, trackHeaderSize, "tfhd", headerBaseIsFragment, trackID)
-	boxes = appendBox(boxes, decodeTimeSize, "tfdt", boxVersion1, uint32(decodeTime>>32), uint32(decodeTime))
-	boxes = appendBox(boxes, runHeaderSize+runEntrySize*len(frames), "trun",
-		boxVersion1|runFlags, uint32(len(frames)), uint32(dataOffset))
-	for index := range frames {
-		frame := &frames[index]
-		// A run has only durations, so they absorb any jitter to keep every decode time exact.
-		duration := frame.Duration
-		if index+1 < len(frames) {
-			duration = uint32(frames[index+1].DecodeTime - frame.DecodeTime)
-		}
-		flags := uint32(sampleIsDependent | sampleIsNotSync)
-		if frame.IsKeyframe || trackID == audioTrackID {
-			flags = sampleIsIndependent
-		}
-		boxes = appendFields(boxes, duration, uint32(len(frame.Data)), flags, uint32(frame.CompositionOffset))
-	}
-	return boxes
+// run is the frames of one track. Its flags omit the fields that all samples share, which are a twentieth of the lowest rung.
+type run struct {
+	trackID, flags, defaultSampleFlags uint32
+	frames                             []media.Frame
 }
 
-func getTrackBoxSize(frames []media.Frame) int {
-	if len(frames) == 0 {
+func newRun(trackID uint32, frames []media.Frame) run {
+	r := run{trackID, runHasDataOffset | runHasDuration | runHasSize, sampleIsIndependent, frames}
+	if trackID == audioTrackID {
+		return r
+	}
+	r.defaultSampleFlags = sampleIsDependent | sampleIsNotSync
+	for index := range frames {
+		// The parser of gohlslib ignores runHasFirstSampleFlags.
+		if frames[index].IsKeyframe {
+			r.flags |= runHasFlags
+		}
+		if frames[index].CompositionOffset != 0 {
+			r.flags |= runHasCompositionOffset
+		}
+	}
+	return r
+}
+
+func (r *run) getRunBoxSize() int {
+	const entryFields = runHasDuration | runHasSize | runHasFlags | runHasCompositionOffset
+	return runHeaderSize + fieldSize*len(r.frames)*bits.OnesCount32(r.flags&entryFields)
+}
+
+func (r *run) getTrackBoxSize() int {
+	if len(r.frames) == 0 {
 		return 0
 	}
-	return boxHeaderSize + trackHeaderSize + decodeTimeSize + runHeaderSize + runEntrySize*len(frames)
+	return boxHeaderSize + trackHeaderSize + decodeTimeSize + r.getRunBoxSize()
+}
+
+func (r *run) appendTrackBox(boxes []byte, timeOffset int64, dataOffset int) []byte {
+	if len(r.frames) == 0 {
+		return boxes
+	}
+	decodeTime := uint64(r.frames[0].DecodeTime + timeOffset)
+	boxes = appendBox(boxes, r.getTrackBoxSize(), "traf")
+	boxes = appendBox(boxes, trackHeaderSize, "tfhd", headerBaseIsFragment|headerHasFlags, r.trackID, r.defaultSampleFlags)
+	boxes = appendBox(boxes, decodeTimeSize, "tfdt", boxVersion1, uint32(decodeTime>>32), uint32(decodeTime))
+	boxes = appendBox(boxes, r.getRunBoxSize(), "trun", boxVersion1|r.flags, uint32(len(r.frames)), uint32(dataOffset))
+	for index := range r.frames {
+		frame := &r.frames[index]
+		// A run has only durations, so they absorb any jitter to keep every decode time exact.
+		duration := frame.Duration
+		if index+1 < len(r.frames) {
+			duration = uint32(r.frames[index+1].DecodeTime - frame.DecodeTime)
+		}
+		if boxes = appendFields(boxes, duration, uint32(len(frame.Data))); r.flags&runHasFlags != 0 && frame.IsKeyframe {
+			boxes = appendFields(boxes, sampleIsIndependent)
+		} else if r.flags&runHasFlags != 0 {
+			boxes = appendFields(boxes, r.defaultSampleFlags)
+		}
+		if r.flags&runHasCompositionOffset != 0 {
+			boxes = appendFields(boxes, uint32(frame.CompositionOffset))
+		}
+	}
+	return boxes
 }
 
 func sumDataSizes(frames []media.Frame) int {

@@ -347,6 +347,8 @@ func (c *connector) handleMessage(conn *wire.Conn, message wire.Message) error {
 		return err
 	case typeNotice:
 		return c.handleNotice(conn, message.Body)
+	case typeAudience:
+		return c.handleAudience(message.Body)
 	case typeRefusal:
 		return unmarshalRefusal(message.Body)
 	case typeFinished:

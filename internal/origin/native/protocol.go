@@ -149,6 +149,7 @@ func (h *Hello) visitExtension(f *codec.Fields) {
 	f.Message(2, h.HostSession.VisitFields)
 	f.Duration(3, &h.forwardingDelay, time.Microsecond)
 	f.Bool(4, &h.awaitsAcknowledgements)
+	h.visitTranscoding(f, 5)
 }
 
 func unmarshalHello(body []byte) (Hello, error) {

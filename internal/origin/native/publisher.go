@@ -48,6 +48,8 @@ type PublisherConfig struct {
 	PeerDialer  wire.Dialer
 	// HasDates is set by the adapters too. See Hello.HasDates.
 	HasDates bool
+	// OnAudience, unless it is nil, receives the demand for the tracks of a transcoded Format. It must not block.
+	OnAudience func(media.Audience)
 
 	isEndRequest bool
 }

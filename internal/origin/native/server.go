@@ -58,6 +58,7 @@ func serveSession(handler Handler, conn *wire.Conn, service string) {
 	if err == nil {
 		if encoder.isPublic {
 			encoder.Hello.HasDates, encoder.Hello.Date, encoder.Hello.HostSession = false, time.Time{}, media.HostSession{}
+			encoder.Hello.setTranscoded(false)
 		}
 		err = handler.ServeEncoder(ctx, encoder)
 	}

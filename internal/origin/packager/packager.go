@@ -166,7 +166,7 @@ func (p *Packager) StartSession(id uint64, format media.Format, now time.Time) e
 	ladder, renditions := buildLadder(previous, format.Ladder())
 	ladder, renditions = removeExcessCopies(ladder, renditions, p.limits.maxBitrate)
 	next := newSession(id, format, ladder, renditions)
-	if err := next.buildInitSections(); err != nil {
+	if err := next.buildInitSections(format.Video); err != nil {
 		return err
 	}
 	p.Flush(now)

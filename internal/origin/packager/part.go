@@ -45,6 +45,9 @@ func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
 	if startsSegment && !s.isAtAnchor {
 		s.measureSegment(max(s.cutTime-p.segment.startTime, rule.minSegmentDuration*3/2))
 	}
+	if startsSegment {
+		s.followParameterSets()
+	}
 	header := p.startPart(startsSegment, &frames[0])
 	header.Duration, header.EndsSegment = cut.listedDuration, cut.endsSegment
 	header.SourceDelay, header.IsSourceDelayMeasured = s.sourceDelay.Duration.Round(time.Millisecond), s.sourceDelay.IsMeasured
@@ -113,6 +116,9 @@ func (p *Packager) buildPayload(header media.Header, timeOffset int64, cut cut) 
 		}
 		if frames := video[rendition.trackIndex]; len(frames) > 0 {
 			fragment := fmp4.Fragment{SequenceNumber: fmp4.CalculateSequenceNumber(header.Position), TimeOffset: timeOffset, Video: frames, Audio: audio}
+			if rendition.trackIndex == 0 {
+				fragment.Audio = reduceAudio(audio)
+			}
 			p.payloadSlices, record.Parts[index].Size = fragment.AppendSlices(p.payloadSlices)
 			record.Parts[index].IsIndependent = frames[0].IsKeyframe
 			s.measurePart(index, &fragment)

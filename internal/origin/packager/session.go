@@ -1,15 +1,12 @@
 package packager
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"time"
 
 	"vaselka/internal/media"
 	"vaselka/internal/media/aac"
-	"vaselka/internal/media/fmp4"
 )
 
 const (
@@ -29,9 +26,11 @@ type session struct {
 	format        media.Format
 	initID        uint64
 	// renditions and initSections are parallel to ladder, which may have more rungs than format.
-	ladder               media.Ladder
-	renditions           []rendition
-	initSections         [][]byte
+	ladder       media.Ladder
+	renditions   []rendition
+	initSections [][]byte
+	// initTracks has the tracks of format, with the parameter sets of the current segment.
+	initTracks           []media.VideoTrack
 	measuredSegmentCount int
 
 	rungs []track
@@ -70,21 +69,6 @@ func newSession(id uint64, format media.Format, ladder media.Ladder, renditions 
 	s := &session{id: id, encoderID: id, format: format, ladder: ladder, renditions: renditions, rungs: make([]track, len(format.Video))}
 	s.silentFrame = aac.BuildSilentFrame(format.AudioConfig)
 	return s
-}
-
-func (s *session) buildInitSections() error {
-	hash := sha256.New()
-	for index, rendition := range s.renditions {
-		section, err := fmp4.BuildInitSection(&s.format.Video[rendition.trackIndex], s.format.AudioConfig)
-		if err != nil {
-			return err
-		}
-		s.initSections = append(s.initSections, section)
-		hash.Write([]byte(s.ladder[index].Name))
-		hash.Write(section)
-	}
-	s.initID = binary.BigEndian.Uint64(hash.Sum(nil))
-	return nil
 }
 
 func (s *session) getTrack(index int) *track {

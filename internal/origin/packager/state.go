@@ -162,5 +162,5 @@ func (p *Packager) decodeState(encoded []byte) error {
 	p.segment.startTime += s.cutTime
 	p.source, p.recordedClock = state.source, state.recordedClock
 	p.restatements.addMask(state.restatementMask, p.last.CaptureDate)
-	return s.buildInitSections()
+	return s.buildInitSections(s.format.Video)
 }

@@ -1,10 +1,12 @@
 package packager_test
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/media"
@@ -26,7 +28,11 @@ func testTakeoverFromReleasedState(t *testing.T, path string) {
 	require.NoError(t, err)
 	s := newSimulator(t, getDefaultSettings())
 	s.runFor(1500 * time.Millisecond)
-	require.Equal(t, released.Payload, s.lastRecord().Payload)
+	for rungIndex := range released.Parts {
+		var expected, actual fmp4.Parts
+		require.NoError(t, errors.Join(expected.Unmarshal(released.PartPayload(rungIndex)), actual.Unmarshal(s.lastRecord().PartPayload(rungIndex))))
+		require.Equal(t, expected, actual)
+	}
 	*s.lastRecord() = *released
 	s.takeOver()
 	s.runFor(2 * time.Second)

@@ -1,0 +1,75 @@
+//go:build e2e
+
+package ingest
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/e2e/harness"
+	"vaselka/internal/media"
+	"vaselka/internal/media/avc"
+	"vaselka/internal/media/bitstream"
+)
+
+func getPictureHeight(part harness.RecordedPart) int {
+	format, _ := bitstream.ParsePictureFormat(media.VideoH264, part.Format.Video[0].SPS)
+	return format.Height
+}
+
+func sumAudioSizes(parts []harness.RecordedPart) (size int) {
+	for _, part := range parts {
+		for _, frame := range part.Frames {
+			if frame.Track == media.AudioTrack {
+				size += len(frame.Data)
+			}
+		}
+	}
+	return size
+}
+
+func TestUnwatchedRungCarriesTheLowerOneUntilItIsRequested(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes(nil))
+	lowest := harness.StartIdleTranscoder(t, cluster, "shop")
+	requestSequence := lowest.WaitForParts(t, 1)[0].Position.Sequence
+	higher := harness.RecordRung(t, cluster, lowest.IngestChannel, "144p")
+	harness.WaitUntil(t, "the requested rung's own pictures", func() bool {
+		return slices.ContainsFunc(higher.ListParts(), func(part harness.RecordedPart) bool {
+			return part.Position.Sequence > requestSequence && getPictureHeight(part) == 144
+		})
+	})
+	// A new writer continues the init sections, and learns the audience again.
+	lowest.FindWriter(t).Kill()
+	higher.WaitForParts(t, 15)
+	parts := higher.ListParts()
+	require.NoError(t, harness.FindLoss(parts))
+	require.NoError(t, harness.FindLoss(lowest.ListParts()))
+	var heights []int
+	for _, part := range parts {
+		if heights = append(heights, getPictureHeight(part)); part.Position.Part == 0 {
+			keyframe := part.Frames[slices.IndexFunc(part.Frames, func(frame media.Frame) bool { return frame.Track == 0 })]
+			require.Equal(t, part.Format.Video[0].SPS, avc.SplitUnits(keyframe.Data, avc.LengthSize)[0], "segment %v", part.Position)
+		}
+	}
+	require.Equal(t, []int{144, 72, 144}, slices.Compact(heights))
+	require.Less(t, sumAudioSizes(lowest.ListParts()[10:30]), sumAudioSizes(parts[10:30])*2/3)
+}
+
+func TestFFmpegPlaysARungFromItsSubstituteOn(t *testing.T) {
+	t.Parallel()
+	const frameCount = 240
+	lowest := harness.StartIdleTranscoder(t, harness.StartCluster(t, harness.ConfigureIngestNodes(nil)), "shop")
+	// The pictures are encoded again without a loss, because DecodeCounter takes H.264 of one size.
+	stream := harness.PipeThroughFFmpeg(t, "-v error -xerror -i "+lowest.PlaybackURL+"144p.m3u8 -an -frames:v 240 -vf scale=128:72 -fps_mode passthrough -c:v libx264 -preset ultrafast -qp 0 -f h264 -", nil)
+	units := avc.SplitAtStartCodes(stream)
+	pictures := make([]media.Frame, frameCount)
+	pictures[0].Data = avc.AppendUnits(nil, units[2:]...)
+	indexes := harness.DecodeCounter(t, media.VideoTrack{SPS: bytes.Clone(units[0]), PPS: bytes.Clone(units[1])}, pictures)
+	for index := range indexes {
+		require.Equal(t, indexes[0]+index, indexes[index])
+	}
+}

@@ -1,0 +1,1 @@
+# Encoder effort follows the audience
