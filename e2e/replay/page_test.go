@@ -11,7 +11,6 @@ import (
 
 	"vaselka/e2e/harness"
 	"vaselka/internal/lab/load/browser"
-	"vaselka/internal/node/launcher"
 )
 
 func runScript(t *testing.T, page browser.Page, script string) {
@@ -52,7 +51,7 @@ func waitForSeek(t *testing.T, page browser.Page, startSeek func()) int {
 
 func TestWatchPageReplaysAnEndedShow(t *testing.T) {
 	t.Parallel()
-	s := startShow(t, launcher.Config{})
+	s := startShow(t)
 	expected := s.writeVariedShow()
 	page := harness.OpenPage(t, s.cluster.PlaybackURL+"/watch/shop")
 	require.NoError(t, page.SetViewport(t.Context(), 390, 844))
@@ -109,4 +108,23 @@ func TestWatchPageReplaysAnEndedShow(t *testing.T) {
 	assert.InDelta(t, nextDealIndex, waitForSeek(t, page, func() { pressKey(t, page, "PageDown") }), 1)
 	clickAt(t, page, "live-button", 0.5)
 	harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility() && deals.innerText === ""`)
+}
+
+// Chromium's own HLS client stands for that of an older iPhone.
+func TestWatchPageReplaysWithoutMediaSource(t *testing.T) {
+	t.Parallel()
+	s := startShow(t)
+	s.addDeal("shirt", 1.5, 4.5, 7)
+	s.addCounter(8, "", 72)
+	s.writeEnd()
+	page := harness.OpenPage(t, "about:blank")
+	require.NoError(t, page.AddStartScript(t.Context(), "delete globalThis.MediaSource"))
+	require.NoError(t, page.Navigate(t.Context(), s.cluster.PlaybackURL+"/watch/shop"))
+	harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility()`)
+	runScript(t, page, fmt.Sprintf("playback.seek(%q)", s.formatDate(2.4)))
+	harness.WaitForText(t, page, "deals", "Was $1")
+	harness.WaitForText(t, page, "state", "REPLAY")
+	assert.Contains(t, harness.EvaluateScript[string](t, page, "video.src"), "/replay/shop/00000000000000a1/index.m3u8?start_date=")
+	harness.WaitForText(t, page, "deals", "Was $2")
+	harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility()`)
 }

@@ -33,11 +33,11 @@ type show struct {
 	records   []*media.Record
 }
 
-func startShow(t *testing.T, config launcher.Config, environment ...string) *show {
+func startShow(t *testing.T, environment ...string) *show {
 	recordings, archiveURL := archivetest.Open(t)
-	config.NodeCounts = map[topology.Role]int{topology.RoleControl: 1}
+	config := launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}}
 	config.ConfigureNode = func(node *launcher.NodeConfig) {
-		node.Environment = append(environment, "VASELKA_ARCHIVE_URL="+archiveURL)
+		node.Environment = append([]string{"VASELKA_ARCHIVE_URL=" + archiveURL}, environment...)
 	}
 	s := &show{T: t, cluster: harness.StartCluster(t, config), archive: recordings, startDate: time.Now().Add(-13 * time.Hour).Truncate(time.Second)}
 	s.id = archive.RecordingID{ChannelID: harness.CreateIngestChannel(t, s.cluster, "shop").ChannelID, BroadcastID: 0xa1}

@@ -15,7 +15,6 @@ import (
 
 	"vaselka/e2e/harness"
 	"vaselka/internal/lab/load/browser"
-	"vaselka/internal/node/launcher"
 )
 
 // grayIndex is what the picture of a gap shows.
@@ -68,7 +67,7 @@ func checkShownIndexes(t *testing.T, page browser.Page, expected []int) {
 
 func TestFFmpegPlaysReplayClipsAndThumbnails(t *testing.T) {
 	t.Parallel()
-	s := startShow(t, launcher.Config{})
+	s := startShow(t)
 	expected := s.writeVariedShow()
 	harness.WaitForAnswer(t, s.formatURL("index.m3u8"), http.StatusOK, "")
 	for variant := range 3 {
@@ -94,25 +93,34 @@ func TestFFmpegPlaysReplayClipsAndThumbnails(t *testing.T) {
 
 func TestBrowsersPlayReplayAndClips(t *testing.T) {
 	t.Parallel()
-	s := startShow(t, launcher.Config{})
+	s := startShow(t)
 	expected := s.writeVariedShow()
 	harness.WaitForAnswer(t, s.formatURL("index.m3u8"), http.StatusOK, "")
-	examplesURL := harness.ServeExamples(t)
-	for _, player := range []struct{ name, script, start string }{
-		{"hls.js", "hls.js/dist/hls.js", `const player = new Hls(); player.loadSource(url + "index.m3u8"); player.attachMedia(video)`},
-		{"Shaka", "shaka-player/dist/shaka-player.compiled.js", `const player = new shaka.Player(); await player.attach(video); await player.load(url + "index.m3u8")`},
-		{"MP4", "hls.js/dist/hls.js", `video.src = url + "clip.mp4"`},
-	} {
+	for _, player := range stockPlayers {
 		t.Run(player.name, func(t *testing.T) {
-			page := harness.OpenPage(t, examplesURL)
-			require.NoError(t, page.Evaluate(t.Context(), fmt.Sprintf(`(async (url) => {
-				document.body.innerHTML = '<video id="video" muted autoplay crossorigin></video>';
-				await new Promise((onload) => document.head.append(Object.assign(document.createElement("script"), { src: "/node_modules/%s", onload })));
-				%s
-				%s;
-			})(%q)`, player.script, observeFramesScript, player.start, s.formatURL("")), nil))
-			assert.NoError(t, browser.WaitUntil(t.Context(), page, "video.ended", harness.WaitTimeout))
+			page := player.openPage(t, s.formatURL(""))
+			harness.WaitForScript(t, page, "video.ended")
 			checkShownIndexes(t, page, expected)
 		})
 	}
+}
+
+// stockPlayer has its default settings. Its start uses the variable url, which is the recording's directory.
+type stockPlayer struct{ name, scriptPath, start string }
+
+var stockPlayers = []stockPlayer{
+	{"hls.js", "hls.js/dist/hls.js", `const player = new Hls(); player.loadSource(url + "index.m3u8"); player.attachMedia(video)`},
+	{"Shaka", "shaka-player/dist/shaka-player.compiled.js", `const player = new shaka.Player(); await player.attach(video); await player.load(url + "index.m3u8")`},
+	{"MP4", "hls.js/dist/hls.js", `video.src = url + "clip.mp4"`},
+}
+
+func (p stockPlayer) openPage(t *testing.T, directoryURL string) browser.Page {
+	page := harness.OpenPage(t, harness.ServeExamples(t))
+	runScript(t, page, fmt.Sprintf(`(async (url) => {
+		document.body.innerHTML = '<video id="video" muted autoplay crossorigin></video>';
+		await new Promise((onload) => document.head.append(Object.assign(document.createElement("script"), { src: "/node_modules/%s", onload })));
+		%s
+		%s;
+	})(%q)`, p.scriptPath, observeFramesScript, p.start, directoryURL))
+	return page
 }

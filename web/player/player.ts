@@ -4,6 +4,7 @@ import { findBufferedRange } from "./element-controller.js";
 import { NativePlayback } from "./native-playback.js";
 import type { Playback, PlaybackObserver } from "./playback.js";
 import type * as ReplayModule from "./replay/index.js";
+import type { RecordingSource } from "./replay/recording.js";
 import type { RecordingSummary, Replay } from "./replay/replay.js";
 import { Reporter } from "./reporter.js";
 import { SourcePlayback } from "./source-playback.js";
@@ -120,7 +121,7 @@ export class PlayerBase extends EventTarget {
     this.#pendingSeek.abort();
     const { signal } = (this.#pendingSeek = new AbortController());
     const replay = await this.#loadReplay();
-    const recording = await replay.findRecording(this.#url, broadcastID ?? this.#getReplayedID(), signal).catch((error) => {
+    const recording = await replay.findRecording(this.#describeRecordingSource(broadcastID), signal).catch((error) => {
       if (!signal.aborted) throw error;
     });
     if (!recording || signal.aborted) return;
@@ -142,7 +143,7 @@ export class PlayerBase extends EventTarget {
 
   /** Describes the recording that seek would play. The promise rejects if there is none. */
   async getRecording(broadcastID?: string): Promise<RecordingSummary> {
-    return (await this.#loadReplay()).describeRecording(this.#url, broadcastID ?? this.#getReplayedID(), this.#lifetime.signal);
+    return (await this.#loadReplay()).describeRecording(this.#describeRecordingSource(broadcastID), this.#lifetime.signal);
   }
 
   /** Limits the bitrate from the next segment on. 0 removes the limit. */
@@ -192,8 +193,8 @@ export class PlayerBase extends EventTarget {
     return this.#playback !== this.#livePlayback;
   }
 
-  #getReplayedID(): string | undefined {
-    return this.#isReplay() ? this.#replay!.recording.broadcastID : undefined;
+  #describeRecordingSource(broadcastID = this.#isReplay() ? this.#replay!.recording.broadcastID : undefined): RecordingSource {
+    return { liveURL: this.#url, broadcastID, server: this.#playback.getStatus().server };
   }
 
   async #loadReplay(): Promise<Replay> {

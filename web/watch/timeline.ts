@@ -9,6 +9,9 @@ export { createReplayPlayback } from "../player/replay/index.js";
 
 /** The recording is requested again after this time, and only while the bar is in use. */
 const refreshIntervalMs = 10_000;
+/** A missing recording is requested again that often, because one appears some seconds after its show's start. */
+const maxRetryCount = 3;
+const retryDelayMs = 2500;
 /** A position this near to the end of a running show means live. */
 const liveMarginMs = 5000;
 const keyStepMs = 10_000;
@@ -29,21 +32,27 @@ export class Timeline {
   #request?: Promise<void>;
   /** The channel has no recording. */
   #isAbsent = false;
+  #retryCount = 0;
   /** The show has ended or has not begun, as of the last render. */
   #isOver = false;
   /** The date that the viewer is choosing, or has chosen and does not see yet. */
   #chosenDate?: number;
+  /** A drag may have begun before this module was loaded. */
+  #isDragging = this.#bar.valueAsNumber < 1;
   #keyTimer?: number;
   #imageURL = "";
 
   constructor(player: PlayerBase) {
     this.#player = player;
     const bar = this.#bar;
-    bar.oninput = () => this.#chooseDate(this.#findDateAt(bar.valueAsNumber));
+    bar.oninput = () => {
+      this.#isDragging = true;
+      this.#chooseDate(this.#findDateAt(bar.valueAsNumber));
+    };
     bar.onpointermove = ({ offsetX, buttons }) => buttons || this.#showPreview(this.#findDateAt((offsetX - thumbPixels / 2) / (bar.clientWidth - thumbPixels)));
     bar.onpointerleave = bar.onblur = () => this.#showPreview(undefined);
     // A drag that ends where it began, or that the browser takes over, has no change event.
-    bar.onpointerup = bar.onpointercancel = () => this.#delaySeek();
+    bar.onpointerup = bar.onpointercancel = () => this.#isDragging && this.#delaySeek();
     bar.onkeydown = (event) => this.#handleKey(event);
     this.#image.onload = this.#image.onerror = () => {
       this.#image.hidden = this.#image.naturalWidth === 0;
@@ -64,6 +73,7 @@ export class Timeline {
   /** Forgets the recording, after a change of the channel or of its show. */
   clear(): void {
     [this.#recording, this.#requestTime, this.#request, this.#isAbsent, this.#chosenDate] = [undefined, -Infinity, undefined, false, undefined];
+    this.#retryCount = 0;
     getElement("markers").replaceChildren();
     this.#showPreview(undefined);
   }
@@ -94,8 +104,8 @@ export class Timeline {
       this.clear();
       if (isOver) void this.refresh();
     }
-    if (isReplay && state !== "paused" && !this.#recording?.isEnded) void this.refresh();
-    if (!isSeeking && !this.#keyTimer && !this.#bar.matches(":active")) this.#chosenDate = undefined;
+    if ((isReplay && state !== "paused" && !this.#recording?.isEnded) || (this.#isAbsent && this.#retryCount <= maxRetryCount)) void this.refresh();
+    if (!isSeeking && !this.#keyTimer && !this.#isDragging) this.#chosenDate = undefined;
     getElement("timeline").hidden = !isReplay && (this.#isAbsent || isOver || state === "missing" || state === "refused");
     getElement("replay-button").hidden = !isOver || !this.#recording;
     getElement("replay-controls").hidden = !isReplay;
@@ -104,7 +114,7 @@ export class Timeline {
     const [date, durationMs] = [this.#getDate(), this.#getEndDate() - recording.startDate];
     const [offset, duration] = [date - recording.startDate, durationMs].map(formatOffset);
     const deal = this.#chosenDate === undefined ? "" : recording.markers.find((marker) => marker.date === date)?.title ?? "";
-    if (!this.#bar.matches(":active")) this.#bar.valueAsNumber = (date - recording.startDate) / durationMs;
+    if (!this.#isDragging) this.#bar.valueAsNumber = (date - recording.startDate) / durationMs;
     // A screen reader would announce each second of a focused bar.
     if (document.activeElement !== this.#bar || this.#chosenDate !== undefined || !isReplay) {
       this.#bar.setAttribute("aria-valuetext", this.#meansLive(date) ? "Live" : `${offset} of ${duration}${deal && `, deal: ${deal}`}`);
@@ -119,16 +129,16 @@ export class Timeline {
   }
 
   #adoptRecording(recording: RecordingSummary | undefined): void {
-    // In the first seconds of a show, the newest recording is that of the previous one.
-    if (recording?.isEnded && !this.#isOver && !this.#player.getStatus().isReplay) [recording, this.#requestTime] = [undefined, this.#requestTime - 0.8 * refreshIntervalMs];
-    else this.#isAbsent = !recording;
-    [this.#recording, this.#receiptTime] = [recording, performance.now()];
+    // In the first seconds of a show, the newest recording is that of the previous one, or there is none.
+    if (recording?.isEnded && !this.#isOver && !this.#player.getStatus().isReplay) recording = undefined;
+    if (!recording && this.#retryCount++ < maxRetryCount) this.#requestTime = performance.now() + retryDelayMs - refreshIntervalMs;
+    [this.#recording, this.#receiptTime, this.#isAbsent] = [recording, performance.now(), !recording];
     getElement("markers").replaceChildren(...(recording?.markers ?? []).map(({ date }) => {
       const marker = createElement("i", "");
       marker.style.setProperty("--offset", String(date - recording!.startDate));
       return marker;
     }));
-    this.render();
+    this.#chooseDate(this.#isDragging ? this.#findDateAt(this.#bar.valueAsNumber) : this.#chosenDate);
   }
 
   #getEndDate(): number {
@@ -155,7 +165,7 @@ export class Timeline {
 
   #chooseDate(date: number | undefined): void {
     this.#chosenDate = date;
-    this.#showPreview(date);
+    if (this.#isDragging || this.#keyTimer) this.#showPreview(date);
     this.render();
   }
 
@@ -197,7 +207,7 @@ export class Timeline {
 
   #seek(date: number | undefined): void {
     clearTimeout(this.#keyTimer);
-    this.#keyTimer = undefined;
+    [this.#keyTimer, this.#isDragging] = [undefined, false];
     this.#showPreview(undefined);
     if (date === undefined || !this.#recording) return;
     this.#chosenDate = date;

@@ -90,6 +90,15 @@ func (c *cache) completeEntry(entry *cacheEntry) {
 	}
 }
 
+// expireEntry removes the value for key if it is older than maxAge.
+func (c *cache) expireEntry(key any, maxAge time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry := c.entries[key]; entry != nil && entry.element != nil && time.Until(entry.expiry) < c.lifetime-maxAge {
+		c.removeEntry(entry)
+	}
+}
+
 func (c *cache) removeEntry(entry *cacheEntry) {
 	c.order.Remove(entry.element)
 	c.size -= entry.size

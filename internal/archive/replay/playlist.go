@@ -79,7 +79,8 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 	key := playlistKey{getStateKey(recording), listed, rung.Name, request.isInBand, request.AcceptsGzip}
 	return s.loadResponse(ctx, key, func(ctx context.Context) ([]httpserver.Field, []byte, error) {
 		cues, err := s.listCues(ctx, recording)
-		if err == nil && listed.isFinal {
+		// A gap is listed once media follows it, except for ffmpeg, which gives up on a playlist that does not grow.
+		if err == nil && (listed.isFinal || !request.isInBand) {
 			listed.endNumber, err = trimFinalGaps(ctx, recording, listed.firstNumber, listed.endNumber)
 		}
 		if err != nil {
@@ -134,11 +135,12 @@ func (s *dateSpan) overlapsCue(cue media.Cue, margin time.Duration) bool {
 func (w *playlistWriter) appendHead(recording *archive.Recording, first *archive.Segment, isFinal bool) {
 	w.text = fmt.Appendf(w.text, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
 		max(recording.TargetDuration, minTargetDuration), first.Number, first.DiscontinuityCount)
-	// Once retention has removed segments, a playlist that grows also slides, and so has no type.
+	// A playlist that grows is no EVENT: retention can make it slide, and Shaka stalls where an EVENT once ended.
+	// Players start at its beginning, as they do afterwards, unless that is expiring. Shaka ignores an offset of 0.
 	if isFinal {
 		w.text = append(w.text, "#EXT-X-PLAYLIST-TYPE:VOD\n"...)
 	} else if recording.FirstNumber == 0 {
-		w.text = append(w.text, "#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-START:TIME-OFFSET=0\n"...)
+		w.text = append(w.text, "#EXT-X-START:TIME-OFFSET=0.001\n"...)
 	}
 }
 

@@ -83,7 +83,7 @@ func TestPlaylistGrowsUnderOneURL(t *testing.T) {
 	f := startFixture(t, "", log)
 	first := f.fetchRange("72p.m3u8", "")
 	assert.Equal(t, "max-age=1", first.header.Get("Cache-Control"))
-	assert.Contains(t, first.body, "TYPE:EVENT")
+	assert.NotContains(t, first.body, "PLAYLIST-TYPE")
 	assert.NotContains(t, first.body, "ENDLIST")
 	assert.Contains(t, f.fetchBody("72p.m3u8?end_date="+formatOffsetDate(2)), "ENDLIST", "a clip ends once the recording covers it")
 	assert.NotContains(t, f.fetchBody("72p.m3u8?end_date="+formatOffsetDate(2.5)), "ENDLIST")

@@ -39,7 +39,7 @@ const (
 )
 
 var fixedNames = map[string]resourceKind{
-	hls.MultivariantName: kindMultivariant, "clip.mp4": kindClip, "thumbnail.jpg": kindThumbnail, "recording.json": kindOverview, "segments.json": kindWindow,
+	hls.MultivariantName: kindMultivariant, frontend.ClipName: kindClip, "thumbnail.jpg": kindThumbnail, "recording.json": kindOverview, "segments.json": kindWindow,
 }
 
 // mediaNames has the text before and after the number in a file name.

@@ -15,6 +15,8 @@ import (
 const (
 	// maxRecordingDelay is the longest time from a moment to its recording for which a request waits.
 	maxRecordingDelay = 8 * time.Second
+	// pollInterval is the time between a node's reads of a recording for which requests wait.
+	pollInterval = 100 * time.Millisecond
 	// maxKeyframeDistance is the number of segments by which a range is extended to start with a keyframe.
 	maxKeyframeDistance = 30
 )
@@ -115,7 +117,8 @@ func (s *Service) waitForDate(ctx context.Context, recording *archive.Recording,
 			message := "the recording does not reach " + formatDate(date) + " yet: it ends at " + formatDate(recording.EndDate)
 			return nil, refusal{frontend.NewError(http.StatusConflict, message, httpserver.Field{Name: "Retry-After", Value: strconv.Itoa(int(remaining.Seconds()) + 1)})}
 		}
-		time.Sleep(stateLifetime / 2)
+		time.Sleep(pollInterval)
+		s.states.expireEntry(recording.ID, pollInterval)
 		recording, err = s.readRecording(ctx, recording.ID)
 	}
 	return recording, err

@@ -69,7 +69,7 @@ func (s *session) openSharedStream(stream httpserver.Stream, request *httpserver
 	}
 	shared.prefix, request.Path, isValid = cdn.CutPrefix(request.Path)
 	// A token in the path would be cached beyond its expiry, and the other endpoints must stay as private as the edge is.
-	if path, _ := frontend.CutLongHoldPrefix(request.Path); !isValid || !strings.HasPrefix(path, hls.PathPrefix) {
+	if path, _ := frontend.CutLongHoldPrefix(request.Path); !isValid || !strings.HasPrefix(path, hls.PathPrefix) && !strings.HasPrefix(path, frontend.ReplayPathPrefix) {
 		return shared, unknownCDNPathResponse
 	}
 	// This project's players, which send attemptParameter, repeat a playlist's query by themselves.

@@ -1,18 +1,26 @@
 package edge
 
 import (
+	"path"
+	"slices"
 	"time"
 
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/transport/httpserver"
 )
 
-// startReplayRequest takes a request that authorize has accepted. It returns an immediate response, or nil once the replay worker has the stream.
-func (s *session) startReplayRequest(stream httpserver.Stream, request *httpserver.Request, target frontend.Target, entry CatalogEntry) *httpserver.Response {
+// startReplayRequest takes a request that authorizeRequest has accepted. It returns an immediate response, or nil once the replay worker has the stream.
+func (s *session) startReplayRequest(stream httpserver.Stream, request *httpserver.Request, target frontend.Target, shared *sharedStream,
+	entry CatalogEntry,
+) *httpserver.Response {
 	if s.shard.replay == nil {
 		return frontend.NoArchiveResponse
 	}
-	parsed, arrival := frontend.NewReplayRequest(request, target, entry.ID), request.LatestArrival
+	if shared != nil {
+		shared.isMedia, shared.isReusable = slices.Contains([]string{".m4s", ".mp4", ".jpg"}, path.Ext(target.Resource)), true
+		shared.isMedia = shared.isMedia && path.Base(target.Resource) != frontend.ClipName
+	}
+	parsed, copied := frontend.NewReplayRequest(request, target, entry.ID), *request
 	// A recording has no writer whose barriers state the channel's privacy, so only a recent catalog allows it.
 	// A download outlasts its token's expiry, but no change of access.
 	parsed.CheckAccess = func() *httpserver.Response {
@@ -26,7 +34,8 @@ func (s *session) startReplayRequest(stream httpserver.Stream, request *httpserv
 		case current.ID == 0 || current.ID != entry.ID:
 			return frontend.StaleCatalogResponse
 		}
-		return s.authorize(target.Token, target.Channel, current, arrival)
+		_, refusal := s.authorizeRequest(&copied, target, shared, current)
+		return refusal
 	}
 	if refusal := parsed.CheckAccess(); refusal != nil {
 		return refusal

@@ -98,7 +98,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		return s.describeAuthorization(entry, request.LatestArrival)
 	}
 	if target.IsReplay {
-		return s.startReplayRequest(stream, request, target, entry)
+		return s.startReplayRequest(stream, request, target, shared, entry)
 	}
 	resource, isValid := hls.ParseResource(resourceName)
 	if !isValid {

@@ -12,6 +12,9 @@ import (
 // ReplayPathPrefix precedes the channel name in the path of every resource of a recording.
 const ReplayPathPrefix = "/replay/"
 
+// ClipName is the only resource of a recording whose body is streamed.
+const ClipName = "clip.mp4"
+
 // ReasonNotRecorded is the value of ReasonHeader in a 404 for a recording.
 const ReasonNotRecorded = "not-recorded"
 

@@ -3,12 +3,15 @@ package router
 import (
 	"context"
 	"net/url"
+	"path"
 	"strconv"
+	"strings"
 	"time"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/frontend"
-	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -18,7 +21,7 @@ const maxReplayLookupCount = 4096
 var replayOverloadedResponse = frontend.NewRetryLater(frontend.ReasonOverloaded, "this router has too many requests for recordings")
 
 // ReplayRouter answers a request for a recording, and may block. selectBaseURLs returns /replay/{channel}/ on a primary
-// and usually a backup edge, or nothing.
+// and usually a backup pathway, or nothing.
 type ReplayRouter func(ctx context.Context, request frontend.ReplayRequest, selectBaseURLs func() []string) *httpserver.Response
 
 // NewReplayEndpoint returns the endpoint for frontend.ReplayPathPrefix. route is nil without an archive.
@@ -65,15 +68,28 @@ func (r *Router) routeReplay(request *httpserver.Request, route ReplayRouter) *h
 		}
 		return frontend.NoSuchChannelResponse
 	}
-	return route(context.Background(), frontend.NewReplayRequest(request, target, channelID), func() (baseURLs []string) {
-		query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
-		for _, edge := range r.selectEdges(target.Channel, query.Get("location"), "") {
-			baseURL := selectEdgeURL(edge, isClientOnTLS(request, r.config.IsBehindTLSProxy))
-			if verifiedToken != "" {
-				baseURL += token.FormatPathPrefix(verifiedToken)
+	target.Token = verifiedToken
+	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
+	viewer := &playlistRequest{
+		Target: target, query: url.Values{"location": query["location"], fromParameter: query[fromParameter]}, isTLS: isClientOnTLS(request, r.config.IsBehindTLSProxy),
+	}
+	return route(context.Background(), frontend.NewReplayRequest(request, target, channelID), func() []string {
+		// A cache may hold a clip back until it has all of it.
+		if path.Base(target.Resource) != frontend.ClipName {
+			if baseURLs := r.locateRecordings(viewer, r.selectPathways(viewer)); len(baseURLs) > 0 {
+				return baseURLs
 			}
-			baseURLs = append(baseURLs, baseURL+frontend.ReplayPathPrefix+target.Channel+"/")
 		}
-		return baseURLs
+		return r.locateRecordings(viewer, r.selectEdges(target.Channel, query.Get("location"), ""))
 	})
+}
+
+// locateRecordings returns the directory of the channel's recordings on each pathway. It omits a CDN whose signature is in the query.
+func (r *Router) locateRecordings(viewer *playlistRequest, pathways []topology.Node) (baseURLs []string) {
+	for _, pathway := range pathways {
+		if live, err := r.locateChannel(viewer, pathway); err == nil && live.query == "" {
+			baseURLs = append(baseURLs, strings.TrimSuffix(live.directoryURL, hls.PathPrefix+viewer.Channel+"/")+frontend.ReplayPathPrefix+viewer.Channel+"/")
+		}
+	}
+	return baseURLs
 }

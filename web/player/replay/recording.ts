@@ -42,6 +42,15 @@ export interface SegmentWindow {
   isLast: boolean;
 }
 
+export interface RecordingSource {
+  /** The channel's /live/{channel}/index.m3u8. */
+  liveURL: string;
+  /** The default is the newest. */
+  broadcastID?: string;
+  /** The origin of an edge that the browser is connected to, or "". A router prefers it, which saves a handshake. */
+  server: string;
+}
+
 /** A server's answer that another attempt would not change. */
 export class RefusalError extends Error {}
 
@@ -94,10 +103,11 @@ export class Recording {
   broadcastID: string;
   /** The recording's directory on each edge that has not failed, the one in use first. */
   #directories: string[] = [];
+  /** It is "" once the router has been asked for it. */
+  #preferredServer: string;
 
-  /** liveURL is a channel's /live/{channel}/index.m3u8. */
-  constructor(liveURL: string, broadcastID = "latest") {
-    [this.liveURL, this.broadcastID] = [liveURL, broadcastID];
+  constructor({ liveURL, broadcastID = "latest", server }: RecordingSource) {
+    [this.liveURL, this.broadcastID, this.#preferredServer] = [liveURL, broadcastID, server];
   }
 
   /** index.m3u8 on a router. */
@@ -164,7 +174,10 @@ export class Recording {
   }
 
   async #findEdges(signal: AbortSignal): Promise<string> {
-    const { edges } = parseMultivariant(await fetchText(this.playlistURL, signal), this.playlistURL);
+    const url = new URL(this.playlistURL);
+    if (this.#preferredServer) url.searchParams.set("from", this.#preferredServer);
+    this.#preferredServer = "";
+    const { edges } = parseMultivariant(await fetchText(url.href, signal), url.href);
     this.#directories = edges.map(({ server, directory }) => server + directory);
     this.broadcastID = this.directory.split("/").at(-2)!;
     return this.directory;

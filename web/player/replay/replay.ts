@@ -2,7 +2,7 @@
 
 import type { ListedCue } from "../core/index.js";
 import type { Playback, PlaybackStatus } from "../playback.js";
-import { Recording, RefusalError, sleep, type Overview, type RecordedRung, type RecordedSegment } from "./recording.js";
+import { Recording, RefusalError, sleep, type Overview, type RecordedRung, type RecordedSegment, type RecordingSource } from "./recording.js";
 import { findStartIndex, hasMedia } from "./selection.js";
 
 /** The interval at which the end of a recording that still grows is requested. */
@@ -51,18 +51,19 @@ export abstract class Replay implements Playback {
     this.video = video;
   }
 
-  async findRecording(liveURL: string, broadcastID: string | undefined, signal: AbortSignal): Promise<Recording> {
+  async findRecording(source: RecordingSource, signal: AbortSignal): Promise<Recording> {
+    const { liveURL, broadcastID } = source;
     const key = `${liveURL} ${broadcastID}`;
     if (broadcastID && this.recording?.liveURL === liveURL && this.recording.broadcastID === broadcastID) return this.recording;
     if (this.#found?.key === key && performance.now() < this.#found.time + recordingLifetimeMs) return this.#found.recording;
-    const recording = new Recording(liveURL, broadcastID);
+    const recording = new Recording(source);
     await recording.open(signal);
     this.#found = { key, recording, time: performance.now() };
     return recording;
   }
 
-  async describeRecording(liveURL: string, broadcastID: string | undefined, signal: AbortSignal): Promise<RecordingSummary> {
-    const recording = await this.findRecording(liveURL, broadcastID, signal);
+  async describeRecording(source: RecordingSource, signal: AbortSignal): Promise<RecordingSummary> {
+    const recording = await this.findRecording(source, signal);
     const overview = await recording.fetchOverview(signal);
     const { directory } = recording;
     const getThumbnailURL = (date: number) => `${recording.directory || directory}thumbnail.jpg?date=${new Date(date).toISOString()}`;

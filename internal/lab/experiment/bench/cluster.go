@@ -20,6 +20,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		NodeCounts: map[topology.Role]int{
 			topology.RoleControl: shape.ControlCount, topology.RoleOrigin: shape.OriginCount, topology.RoleRelay: shape.RelayCount,
 			topology.RoleEdge: shape.EdgeCount, topology.RoleRouter: shape.RouterCount, topology.RoleIngest: shape.IngestCount,
+			topology.RoleArchiver: shape.ArchiverCount,
 		},
 	}
 	config.ConfigureNode = func(node *launcher.NodeConfig) {

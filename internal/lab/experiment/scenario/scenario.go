@@ -157,6 +157,8 @@ type Audience struct {
 	// MeanSwipeInterval is the mean of the exponentially distributed time after which a viewer draws a channel
 	// again, on the same network trace. With 0, viewers do not swipe.
 	MeanSwipeInterval time.Duration `yaml:"mean_swipe_interval"`
+	// Rewinds makes the viewers play the recording from a random date once they leave live at End.
+	Rewinds bool `yaml:"rewind"`
 	// ABR weights the bitrate selection algorithms by name. Without it, every viewer runs the default player.
 	ABR map[string]float64 `yaml:"abr"`
 	// MaxBitrateKbps, unless it is 0, excludes the rungs above it, as a small screen or a data saver does.
@@ -211,6 +213,8 @@ type Cluster struct {
 	RouterCount  int `yaml:"routers"`
 	// IngestCount is the number of ingest nodes. If there are none, RTMP hosts connect to origins.
 	IngestCount int `yaml:"ingests"`
+	// ArchiverCount is the number of archivers, which record to a directory.
+	ArchiverCount int `yaml:"archivers"`
 	// EdgeArguments are further flags of each edge, such as --workers=1.
 	EdgeArguments []string `yaml:"edge_arguments"`
 	// OriginArguments are further flags of each origin, such as --store-capacity=1200.

@@ -126,6 +126,7 @@ func (c Cluster) validate(v *validator) {
 	requireRange(v, "cluster.edges", c.EdgeCount, 1, maxNodeCount)
 	requireRange(v, "cluster.regions", c.RegionCount, 0, maxNodeCount)
 	requireRange(v, "cluster.ingests", c.IngestCount, 0, maxNodeCount)
+	requireRange(v, "cluster.archivers", c.ArchiverCount, 0, maxNodeCount)
 	requireRange(v, "cluster.routers", c.RouterCount, 1, maxNodeCount)
 	for index, link := range c.Links {
 		link.validate(v, fmt.Sprintf("cluster.links[%d].", index))
@@ -145,6 +146,10 @@ func (s *Scenario) validateAudience(v *validator, index int) {
 	}
 	if audience.MeanSwipeInterval != 0 {
 		requireRange(v, path+"mean_swipe_interval", audience.MeanSwipeInterval, minMeanInterval, maxDuration)
+	}
+	if audience.Rewinds {
+		v.require(audience.End < s.Duration, path+"end", audience.End, "the time of the rewind, before the duration")
+		v.require(audience.Client == "" && audience.Link == "", path+"rewind", true, "no rewind with a client or a link")
 	}
 	requireRange(v, path+"max_bitrate_kbps", audience.MaxBitrateKbps, 0, maxKbps)
 	v.requireWeights(path+"abr", audience.ABR)

@@ -80,10 +80,12 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	// A busy loop does not yield, and must not delay the process's encoders.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), threadCount+2))
 	reserveHugePages(EstimateHeapSize(config.Scenario, config.Shard))
+	stopRewinds := startRewinds(ctx, &config)
 	workers, err := createWorkers(&config)
 	if err == nil {
 		err = runWorkers(ctx, &config, workers)
 	}
+	rewindTraffic := stopRewinds()
 	var statistics tun.Statistics
 	if config.packets != nil {
 		var closeError error
@@ -92,6 +94,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	result := mergeResults(workers)
 	result.Packets = statistics
+	result.Traffic.merge(rewindTraffic)
 	return result, err
 }
 

@@ -18,8 +18,9 @@ type Traffic struct {
 	// DiscardedPartCount counts the parts of which only the size and the first bytes were checked.
 	DiscardedPartCount int64 `json:"discarded_part_count"`
 	// BodyBytes excludes headers and framing.
-	BodyBytes int64  `json:"body_bytes"`
-	Swipes    Swipes `json:"swipes,omitzero"`
+	BodyBytes int64   `json:"body_bytes"`
+	Swipes    Swipes  `json:"swipes,omitzero"`
+	Rewinds   Rewinds `json:"rewinds,omitzero"`
 	// Failures counts lost connections and unsuccessful requests by cause. Players recover from them.
 	Failures Messages `json:"failures,omitempty"`
 	// InvalidBodies counts the responses with wrong content, each of which is a violation.
@@ -64,6 +65,7 @@ func (t *Traffic) merge(other *Traffic) {
 	t.DiscardedPartCount += other.DiscardedPartCount
 	t.BodyBytes += other.BodyBytes
 	t.Swipes.merge(&other.Swipes)
+	t.Rewinds.merge(&other.Rewinds)
 	for message, count := range other.Failures {
 		t.Failures.add(message, count)
 	}
