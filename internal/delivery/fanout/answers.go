@@ -97,7 +97,7 @@ func (t *tree) answerBarrierWaiters(now time.Duration, state *channel, start tim
 	}
 	result := barrierResult{channel: state.name, Confirmation: confirmation}
 	if source := state.route.subscribedTo; source != nil {
-		result.isCrossing = source.isFar()
+		result.isCrossing = t.isRemote(source)
 	}
 	state.barrierWaiters = slices.DeleteFunc(state.barrierWaiters, func(waiter barrierWaiter) bool {
 		if waiter.arrivedAt >= start {

@@ -42,12 +42,12 @@ type fetch struct {
 }
 
 // selectLiveRungs returns the rungs that the parent should push. A relay takes all from a near parent, so that an edge gets any
-// rung in one round trip, and from a far one those that its children take.
+// rung in one round trip, and from a remote one those that its children take.
 func (t *tree) selectLiveRungs(now time.Duration, state *channel) media.RungSet {
 	rungs := media.AllRungs
 	if source := state.route.subscribedTo; t.self.Role == topology.RoleEdge {
 		rungs = state.selectLeasedRungs(now)
-	} else if source != nil && source.isFar() && len(state.watchers) == 0 {
+	} else if source != nil && t.isRemote(source) && len(state.watchers) == 0 {
 		rungs = lowestRung
 		for _, subscription := range state.subscriptions {
 			rungs |= subscription.liveRungs
@@ -104,12 +104,21 @@ func (c *channel) fetchPayload(rungs media.RungSet, position media.Position) {
 	c.startBackfill()
 }
 
-// requestNewestPayloads fetches, newest first, what the end of the window lacks of the live rungs.
+// requestNewestPayloads fetches what the end of the window lacks of the live rungs. It starts with the newest, unless all
+// fetches leave at once: a lane's slow start should then deliver the keyframe at which a player starts.
 func (c *channel) requestNewestPayloads() {
-	var duration int64
-	for index := len(c.window) - 1; index >= 0 && duration < backfillDuration; index-- {
-		c.addFetch(c.window[index], c.liveRungs&^c.getShedRungs())
-		duration += c.window[index].Duration
+	start := len(c.window)
+	for duration := int64(0); start > 0 && duration < backfillDuration; duration += c.window[start].Duration {
+		start--
+	}
+	records := slices.Clone(c.window[start:])
+	if source := c.route.subscribedTo; source == nil || !source.hasLanes {
+		slices.Reverse(records)
+	} else if index := slices.IndexFunc(records, func(record *media.Record) bool { return record.Part == 0 }); index > 0 {
+		records = slices.Concat(records[index:], records[:index])
+	}
+	for _, record := range records {
+		c.addFetch(record, c.liveRungs&^c.getShedRungs())
 	}
 	c.startBackfill()
 }

@@ -147,7 +147,7 @@ func (t *tree) handleBarrierResults(now time.Duration, sender *parent, received 
 		if state == nil {
 			continue
 		}
-		if sender.isFar() && result.Status != partlog.BarrierMoved && (sender.isRelay() || t.self.Role != topology.RoleEdge) {
+		if t.isRemote(sender) && result.Status != partlog.BarrierMoved && (t.self.Role != topology.RoleEdge || t.hasRelays()) {
 			result.Writer = "" // A direct subscription would need another far link, and carry the channel across it again.
 		}
 		t.handleBarrierResult(now, state, sender, received.barrierStart, result)
@@ -243,7 +243,7 @@ func (t *tree) applyResult(now time.Duration, state *channel, passed checkpoint)
 func (t *tree) discardWindow(state *channel) {
 	t.unsubscribeUpstream(state)
 	state.window, state.listings, state.checkpoints, state.windowEnd = nil, nil, nil, media.Position{}
-	state.lastPlayed, state.earlyPayloads = media.Position{}, nil
+	state.lastPlayed, state.earlyPayloads, state.listed = media.Position{}, nil, listedSuffix{}
 }
 
 func (c *channel) recordWindowEnd(barrierStart time.Duration) {
@@ -261,7 +261,7 @@ func (r *route) recordHealth(satisfied checkpoint) {
 // applyCheckpoints removes the checkpoints that the window has reached, and reports whether confirmedAt advanced.
 func (c *channel) applyCheckpoints() (isAdvanced bool) {
 	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(passed checkpoint) bool {
-		if !c.window.hasReached(passed.position) {
+		if !c.window.hasReached(passed.position, &c.listed) {
 			return false
 		}
 		c.route.recordHealth(passed)

@@ -190,3 +190,43 @@ func TestBarriersHaveTheirOwnConnectionOnlyDuringABacklog(t *testing.T) {
 	require.Zero(t, connection.isolatedAt)
 	require.False(t, connection.isClosed)
 }
+
+// startRegions puts the origins and the first relay into one region, and the other relays and all edges into another.
+func startRegions(t *testing.T, seed uint64, relayCount int, roundTrip time.Duration) *simulator {
+	s := newSimulator(t, seed, 3, map[topology.Role]int{topology.RoleOrigin: 3, topology.RoleRelay: relayCount, topology.RoleEdge: 4})
+	for role, nodes := range s.directory {
+		for index := range nodes {
+			node := s.nodes[nodes[index].Name]
+			if nodes[index].Region = "region-1"; role == topology.RoleEdge || role == topology.RoleRelay && index > 0 {
+				nodes[index].Region, node.roundTrip = "region-2", roundTrip
+			}
+			node.tree.self = nodes[index]
+		}
+	}
+	return s
+}
+
+func TestChannelCrossesToARegionOnceAlsoAfterItsRelaysReturn(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, 80 * time.Millisecond, 250 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			forEachSeed(t, 6, func(t *testing.T, seed uint64) {
+				s := startRegions(t, seed, 2+int(seed%3), roundTrip)
+				requireOneCrossing := func() {
+					s.runFor(2 * avoidanceDuration)
+					require.Len(t, s.writer.channel().subscriptions, 1)
+					for _, edge := range s.listNodes(topology.RoleEdge) {
+						require.Equal(t, "region-2", edge.channel().route.parent.node.Region)
+						require.Less(t, s.now-edge.confirmedAt, freshnessLimit)
+					}
+				}
+				requireOneCrossing()
+				for _, relay := range s.listNodes(topology.RoleRelay)[1:] {
+					relay.pausedUntil = s.now + 8*time.Second
+				}
+				s.runFor(5 * time.Second)
+				require.Less(t, s.now-s.nodes["edge-000"].confirmedAt, freshnessLimit)
+				requireOneCrossing()
+			})
+		})
+	}
+}

@@ -85,11 +85,10 @@ func (t *tree) connectStandbyParents(now time.Duration) {
 		return
 	}
 	t.schedule.nextStandbyAt = now + standbyInterval
-	role := topology.RoleOrigin
+	nodes := topology.RankNodes(t.self.Name, t.directory.ListNodes(topology.RoleOrigin))
 	if t.self.Role == topology.RoleEdge && t.hasRelays() {
-		role = topology.RoleRelay
+		nodes = t.selectOwnRegion(topology.RankNodes(t.self.Name, t.directory.ListNodes(topology.RoleRelay)))
 	}
-	nodes := topology.RankNodes(t.self.Name, t.directory.ListNodes(role))
 	nodes = nodes[:min(len(nodes), maxStandbyCount)]
 	if len(nodes) == 0 {
 		t.schedule.nextStandbyAt = now

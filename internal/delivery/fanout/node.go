@@ -201,6 +201,13 @@ func (n *Node) Withdraw(channel string) {
 	n.update(func(tree *tree, _ time.Duration) { tree.withdraw(channel) })
 }
 
+// CountAbsentChannels returns the number of channels that this node asks about, and that are not broadcasting.
+func (n *Node) CountAbsentChannels() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.tree.absentCount
+}
+
 // ListChannels returns the status of each channel.
 func (n *Node) ListChannels() []ChannelStatus {
 	n.mutex.Lock()

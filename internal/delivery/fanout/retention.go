@@ -26,6 +26,12 @@ func (w Window) calculateRetentionTicks() int64 {
 // lastExpired: a segment that ends early is first listed with that record. So a stalled channel keeps its window, and a
 // burst of media does not shorten the life of a listed name.
 func (w Window) trim(lastExpired media.Position) Window {
+	// Most calls end here, without the cache misses of a pass over all records.
+	for index := 1; index < len(w) && w[index-1].Sequence == w[0].Sequence; index++ {
+		if lastExpired.IsBefore(w[index].Position) {
+			return w
+		}
+	}
 	var duration int64
 	keptTicks := w.calculateRetentionTicks()
 	for index := len(w) - 1; index > 0; index-- {
@@ -57,8 +63,7 @@ func (t *tree) recordListing(now time.Duration, state *channel) {
 	}
 	settled := state.window
 	if t.self.Role != topology.RoleEdge || now-state.confirmedAt > staleAfter {
-		listed, _ := media.SelectListedRecords(settled)
-		settled = settled[:len(settled)-len(listed)]
+		settled = settled[:len(settled)-state.listed.load(settled).count]
 	}
 	if last := settled.Last(); last != nil && state.listings[len(state.listings)-1].position.IsBefore(last.Position) {
 		state.listings = append(state.listings, listing{now, last.Position})

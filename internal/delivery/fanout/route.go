@@ -61,10 +61,10 @@ type route struct {
 	staleBackoff int
 	// offeredWriter is the origin that, according to an edge's relay, has room for a direct subscription.
 	offeredWriter string
-	// isCrossing reports that an edge's relay receives the channel over a far link. The edge then moves to firstRelay if that
-	// does too, so that the channel crosses once.
-	isCrossing bool
-	firstRelay string
+	// So that a channel crosses to a region once, an edge moves to firstRelay if its own relay is in another region, or if
+	// both receive the channel from a remote writer.
+	isInOtherRegion, isCrossing bool
+	firstRelay                  string
 	// replacement is set in routeReplacing.
 	replacement *passedProbe
 }
@@ -85,7 +85,7 @@ func (r *route) state(now time.Duration) routeState {
 		return routeReplacing
 	case isSuspect:
 		return routeSuspect
-	case r.needsAnotherRelay() || r.offeredWriter != "" || r.isCrossing:
+	case r.needsAnotherRelay() || r.offeredWriter != "" || r.isCrossing || r.isInOtherRegion:
 		return routeRelocating
 	}
 	return routeStable
@@ -173,7 +173,8 @@ func (t *tree) handlePassedBarrier(state *channel, passed passedProbe) {
 		isAdopted = true
 	case routeStable:
 	case routeRelocating:
-		isAdopted = isAdopted || isRelay && route.needsAnotherRelay() || passed.isCrossing && passed.sender.node.Name == route.firstRelay
+		isAdopted = isAdopted || isRelay && route.needsAnotherRelay() ||
+			passed.sender.node.Name == route.firstRelay && (passed.isCrossing || route.isInOtherRegion)
 	case routeSuspect:
 		isAdopted = isAdopted || !route.parent.isRelay() && route.isSlowerThan(&passed)
 		route.replacement = &passed
@@ -205,7 +206,7 @@ func (t *tree) handleMoved(now time.Duration, state *channel, sender *parent, st
 // prepareDirectSubscriptions overlaps two handshakes with a new writer. A relay passes the referral on to the few edges
 // that wait for it, and they connect while the relay does.
 func (t *tree) prepareDirectSubscriptions(now time.Duration, state *channel, sender *parent, referral partlog.Confirmation) {
-	if sender.isFar() {
+	if t.isRemote(sender) {
 		return
 	}
 	if t.self.Role == topology.RoleEdge {
@@ -265,6 +266,7 @@ func (t *tree) adoptParent(now time.Duration, state *channel, passed passedProbe
 			route.isFallback = !passed.sender.isRelay()
 		}
 	}
+	route.isInOtherRegion = route.parent.isRelay() && t.isInOtherRegion(route.parent.node)
 	state.updateRoundTrip()
 	t.metrics.parentChangeCount.Inc()
 	t.subscribeUpstream(now, state)

@@ -99,13 +99,9 @@ func (t *tree) selectRelocationProbes(now time.Duration, state *channel) (target
 	case state.route.state(now) != routeRelocating || now < state.search.nextRelocationAt:
 	case state.route.needsAnotherRelay():
 		targets = t.selectCandidate(now, state, topology.RoleRelay, &state.search.relayCursor)
-	case state.route.isCrossing:
+	case state.route.isCrossing || state.route.isInOtherRegion:
 		state.search.nextRelocationAt = now + maxProbeInterval
-		// Refusals spread a large channel over several relays on purpose.
-		candidates := t.listCandidates(now, state, topology.RoleRelay)
-		if len(candidates) > 0 && candidates[0].Name != state.route.parent.node.Name && state.search.skippedRelayCount == 0 {
-			state.route.firstRelay, targets = candidates[0].Name, candidates[:1]
-		}
+		targets = t.selectFirstRelay(now, state)
 	default:
 		targets = t.selectOfferedWriter(now, state, state.route.offeredWriter)
 	}
@@ -113,6 +109,18 @@ func (t *tree) selectRelocationProbes(now time.Duration, state *channel) (target
 		state.search.nextRelocationAt = now + maxProbeInterval
 	}
 	return targets
+}
+
+// selectFirstRelay returns the relay at which the edges of this region should meet, unless it is the parent.
+func (t *tree) selectFirstRelay(now time.Duration, state *channel) []topology.Node {
+	candidates := t.selectOwnRegion(t.listCandidates(now, state, topology.RoleRelay))
+	// Refusals spread a large channel over several relays on purpose.
+	isSpread := state.search.skippedRelayCount > 0 && !state.route.isInOtherRegion
+	if len(candidates) == 0 || candidates[0].Name == state.route.parent.node.Name || t.isInOtherRegion(candidates[0]) || isSpread {
+		return nil
+	}
+	state.route.firstRelay = candidates[0].Name
+	return candidates[:1]
 }
 
 func (t *tree) selectOfferedWriter(now time.Duration, state *channel, name string) []topology.Node {
@@ -135,7 +143,8 @@ func (t *tree) selectNamedNode(now time.Duration, name string) []topology.Node {
 }
 
 // listCandidates returns the usable nodes of a role in the channel's rendezvous order, with the parent. The order alternates
-// zones, because a zone that is cut off would otherwise hold all candidates of some channels.
+// zones, because a zone that is cut off would otherwise hold all candidates of some channels. Relays of this
+// node's region come first.
 func (t *tree) listCandidates(now time.Duration, state *channel, role topology.Role) []topology.Node {
 	nodes := t.directory.ListNodes(role)
 	if len(nodes) == 0 && role == topology.RoleOrigin {
@@ -143,6 +152,9 @@ func (t *tree) listCandidates(now time.Duration, state *channel, role topology.R
 	}
 	ranked := topology.RankNodes(state.name, nodes)
 	ranked = topology.InterleaveZones(ranked, func(node topology.Node) string { return node.Zone })
+	if role == topology.RoleRelay && t.self.Region != "" {
+		ranked = topology.PreferRegion(t.self.Region, ranked)
+	}
 	return slices.DeleteFunc(ranked, func(node topology.Node) bool {
 		isUnsuitableRelay := role == topology.RoleRelay && (node.IsDraining || now < state.search.avoidUntil[node.Name])
 		return isUnsuitableRelay || !t.isReachable(now, node.Name)
@@ -156,6 +168,9 @@ func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.
 	})
 	if len(candidates) == 0 {
 		return nil
+	}
+	if role == topology.RoleRelay && now-state.route.outageStart() < originFallbackDelay {
+		candidates = t.selectOwnRegion(candidates)
 	}
 	candidateCount := minCandidateCount + int(max(now-state.route.outageStart(), 0)/candidateGrowthInterval)
 	index := *cursor % candidateCount

@@ -15,7 +15,7 @@ const barrierStream = laneCount
 func (n *simulatedNode) connect(target *parent) link {
 	s := n.simulator
 	c := &simulatedConnection{child: n, parent: s.nodes[target.node.Name], entry: target}
-	c.roundTrip = c.child.roundTrip + c.parent.roundTrip
+	c.roundTrip = (c.child.roundTrip - c.parent.roundTrip).Abs()
 	c.establishedAt = s.now + s.handshakeDuration + 2*c.roundTrip
 	s.connectionCount++
 	n.connections = append(n.connections, c)

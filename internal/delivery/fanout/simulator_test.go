@@ -65,7 +65,7 @@ type simulatedNode struct {
 	tree      tree
 	// pausedUntil delays the node's timers and input. The delays are added to the messages that it sends.
 	pausedUntil, mediaDelay, barrierDelay time.Duration
-	// roundTrip is added to that of each link of the node.
+	// roundTrip places the node on a line: the round trip of a link is the difference between its nodes.
 	roundTrip time.Duration
 	// laneSendDurations holds the time for which a payload occupies its lane on the way to this node.
 	laneSendDurations [laneCount]time.Duration

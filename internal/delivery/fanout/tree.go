@@ -51,16 +51,17 @@ type tree struct {
 	// unansweredParents have answered no part of the last periodic barrier.
 	unansweredParents []*parent
 	unsentAnswers     []*barrierAnswer
-	// windowCount is the number of channels that had media at the last periodic barrier.
-	windowCount int
-	timers      timerHeap
-	schedule    barrierSchedule
+	// windowCount and absentCount are the numbers of channels that had media, and that were absent, at the last periodic barrier.
+	windowCount, absentCount int
+	timers                   timerHeap
+	schedule                 barrierSchedule
 }
 
 // channel is a node's state for one channel.
 type channel struct {
 	name     string
 	window   Window
+	listed   listedSuffix
 	listings listingHistory
 	isAbsent bool
 	// isSuspended is from the newest barrier that the writer answered.
@@ -161,8 +162,9 @@ func (t *tree) removeWatcher(name string, removed *watcher) {
 // addRecords merges records into the window and passes what is new to children and watchers. isLive selects a push
 // of the payloads; otherwise children get headers and fetch payloads at their own rate.
 func (t *tree) addRecords(state *channel, records []*media.Record, isLive bool) {
-	var added []*media.Record
-	state.window, added = state.window.merge(state.listings.lastExpired(), records...)
+	merged, added := state.window.merge(state.listings.lastExpired(), records...)
+	state.listed.update(state.window, added)
+	state.window = merged
 	state.isSuspended = state.isSuspended && (len(added) == 0 || !isLive)
 	state.removeFinishedFetches()
 	if len(added) > 0 {
@@ -183,7 +185,7 @@ func (t *tree) withdraw(name string) {
 	for _, subscription := range state.subscriptions {
 		subscription.child.send(message{messageType: typeWithdrawn, channel: name})
 	}
-	state.window, state.listings, state.subscriptions = nil, nil, nil
+	state.window, state.listed, state.listings, state.subscriptions = nil, listedSuffix{}, nil, nil
 }
 
 // advance runs the timers that are due. It visits every channel once per barrierInterval.
@@ -198,11 +200,13 @@ func (t *tree) advance(now time.Duration) {
 		t.channelList = slices.DeleteFunc(t.channelList, func(state *channel) bool { return t.removeIfIdle(now, state) })
 		t.refreshParents(now)
 		t.connectStandbyParents(now)
-		channels, t.windowCount = t.channelList, 0
+		channels, t.windowCount, t.absentCount = t.channelList, 0, 0
 		for _, state := range channels {
 			if len(state.window) > 0 {
 				t.windowCount++
 				t.recordListing(now, state)
+			} else if state.isAbsent {
+				t.absentCount++
 			}
 		}
 	}

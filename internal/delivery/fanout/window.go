@@ -59,6 +59,12 @@ func (w Window) Last() *media.Record {
 
 // Search returns the index of the first record at or after position, and whether that record is at position.
 func (w Window) Search(position media.Position) (index int, isFound bool) {
+	// Nearly every search is for the newest record or the next.
+	if last := w.Last(); last == nil || last.IsBefore(position) {
+		return len(w), false
+	} else if last.Position == position {
+		return len(w) - 1, true
+	}
 	return slices.BinarySearchFunc(w, position, func(record *media.Record, position media.Position) int {
 		return record.Compare(position)
 	})
@@ -72,15 +78,37 @@ func (w Window) FindRecord(position media.Position) *media.Record {
 	return nil
 }
 
+// listedSuffix caches media.SelectListedRecords for a channel's window, whose records are seldom in the processor's cache.
+type listedSuffix struct {
+	isValid, isComplete bool
+	count               int
+}
+
+func (s *listedSuffix) load(w Window) *listedSuffix {
+	if !s.isValid {
+		listed, isComplete := media.SelectListedRecords(w)
+		*s = listedSuffix{true, isComplete, len(listed)}
+	}
+	return s
+}
+
+// update follows the addition of records to previous. The start of a complete suffix moves only when a segment ends.
+func (s *listedSuffix) update(previous Window, added []*media.Record) {
+	if len(added) == 0 {
+		return
+	}
+	last, record := previous.Last(), added[0]
+	s.isValid = s.isValid && s.isComplete && len(added) == 1 && last != nil && record.Timeline == last.Timeline && record.Index == last.Index+1 &&
+		record.NextPosition().Sequence == last.NextPosition().Sequence
+	s.count++
+}
+
 // hasReached reports whether the window can render the playlist of position, or of a later one. Being past
 // position is not enough: after etcd is restored, a window from before the restore is past every new position, and a
 // parent that has not noticed yet can deliver it again.
-func (w Window) hasReached(position media.Position) bool {
-	if record := w.FindRecord(position); record == nil || record.Timeline != w.Last().Timeline {
-		return false
-	}
-	_, isComplete := media.SelectListedRecords(w)
-	return isComplete
+func (w Window) hasReached(position media.Position, listed *listedSuffix) bool {
+	record := w.FindRecord(position)
+	return record != nil && record.Timeline == w.Last().Timeline && listed.load(w).isComplete
 }
 
 // merge returns a window that also holds records, and those of them whose position was new. Every record is a

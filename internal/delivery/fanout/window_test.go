@@ -43,11 +43,11 @@ func TestWindowWithAHoleHasNotReachedItsEnd(t *testing.T) {
 	log := mediatest.NewLog(7, 1000)
 	last := log.AppendParts(60)
 	window, _ := Window{}.merge(media.Position{Sequence: math.MaxUint64}, slices.Concat(log.Records[:40], log.Records[41:])...)
-	assert.False(t, window.hasReached(last.Position))
+	assert.False(t, window.hasReached(last.Position, new(listedSuffix)))
 
 	window, _ = window.merge(media.Position{Sequence: math.MaxUint64}, log.Records[40])
-	assert.True(t, window.hasReached(last.Position))
-	assert.False(t, window.hasReached(last.NextPosition()))
+	assert.True(t, window.hasReached(last.Position, new(listedSuffix)))
+	assert.False(t, window.hasReached(last.NextPosition(), new(listedSuffix)))
 }
 
 func FuzzDecodeMessage(f *testing.F) {
@@ -100,7 +100,7 @@ func TestWindowWithRecordsFromBeforeARestoreHasNotReachedTheNewLog(t *testing.T)
 	restored, previous := mediatest.NewLog(8, 500), mediatest.NewLog(7, 1000)
 	restored.AppendParts(3)
 	previous.AppendParts(20)
-	require.False(t, Window(slices.Concat(restored.Records, previous.Records)).hasReached(restored.Records[2].Position))
+	require.False(t, Window(slices.Concat(restored.Records, previous.Records)).hasReached(restored.Records[2].Position, new(listedSuffix)))
 }
 
 func TestAbbreviatedHeaderExpandsToTheOriginal(t *testing.T) {
@@ -124,4 +124,31 @@ func TestAbbreviatedHeaderExpandsToTheOriginal(t *testing.T) {
 		require.Equal(t, record.Header, *header)
 	}
 	require.Equal(t, []int{0, 10}, fullIndexes)
+}
+
+func TestCachedListedSuffixEqualsThatOfTheWindow(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		log := mediatest.NewLog(7, 1000)
+		var window Window
+		var listed listedSuffix
+		var omitted []*media.Record
+		for _, choice := range rapid.SliceOfN(rapid.IntRange(0, 60), 150, 300).Draw(t, "choices") {
+			var record *media.Record
+			switch {
+			case choice == 57:
+				record = log.AppendGap()
+			case choice == 58:
+				omitted = append(omitted, log.AppendParts(1))
+				continue
+			case choice > 58 && len(omitted) > 0:
+				record, omitted = omitted[0], omitted[1:]
+			default:
+				record = log.AppendParts(1)
+			}
+			merged, added := window.merge(media.Position{Sequence: math.MaxUint64}, record)
+			listed.update(window, added)
+			window = merged
+			require.Equal(t, new(listedSuffix).load(window), listed.load(window))
+		}
+	})
 }
