@@ -45,7 +45,7 @@ var machineRoles = []topology.Role{
 // watchedTables lists what each role watches besides the directory.
 var watchedTables = map[topology.Role][]string{
 	topology.RoleOrigin: {"broadcasts", "channels"}, topology.RoleIngest: {"channels"},
-	topology.RoleRouter: {"broadcasts", "catalog"}, topology.RoleEdge: {"broadcasts"},
+	topology.RoleRouter: {"broadcasts", "catalog"}, topology.RoleEdge: {"catalog"},
 }
 
 // paddedState has the size of a log state.
@@ -142,7 +142,6 @@ func (f *fleet) startNode(index int) *lightNode {
 	}
 	for _, tableName := range watchedTables[role] {
 		table := metadata.NewTable[struct{}](client, tableName)
-		table.OmitsValues = role == topology.RoleEdge
 		node.tables, tasks = append(node.tables, table), append(tasks, table.Run)
 	}
 	if role == topology.RoleOrigin {

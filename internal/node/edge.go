@@ -10,7 +10,6 @@ import (
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/node/config"
-	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/httpserver"
 	"vaselka/internal/transport/suspension"
 )
@@ -44,10 +43,6 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 		return err
 	}
 	node.self.URL, node.self.TLSURL = omitLoopbackURL(node.self.URL, node.self.TLSURL), omitLoopbackURL(node.self.TLSURL, node.self.URL)
-	broadcasts := replication.NewBroadcasts(node.etcd)
-	broadcasts.OmitsValues = true
-	node.addCache(broadcasts)
-	config.IsBroadcasting = func(channel string) bool { return broadcasts.Cached(channel).Exists() }
 	config.MayBeRestored = func() bool { return !node.etcd.IsPopulated() }
 	config.Name, config.MaxChannelCount = node.self.Name, fanout.ChannelCapacity(applyMemoryLimit())
 	enlargeHeapGoal(128 << 20)
@@ -59,7 +54,8 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 		}
 	}
 	config.GetCatalogConfirmationTime, config.Suspensions = catalog.ConfirmationTime, suspension.NewDetector(suspension.ReadBootTime)
-	config.Watcher = node.addFanout(fanout.Config{})
+	tree := node.addFanout(fanout.Config{})
+	config.Watcher, config.IsBroadcasting = tree, node.addBroadcastHint(tree, func(name string) bool { return config.FindChannel(name).Exists })
 	config.Endpoints, config.Logger, config.Registerer = node.endpoints, node.logger, node.registry
 	node.addReplayWorkers(&config)
 	server, err := edge.New(config)

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"math/bits"
 	"slices"
 
 	"vaselka/internal/delivery/edge/admission"
@@ -46,7 +47,11 @@ func measureLadder(window fanout.Window) admission.Ladder {
 // selectCeilingKbps returns a declared bitrate between a viewer's highest rung and the next, or 0 if it may play all.
 // That suits players that compare it with BANDWIDTH, and those that use AVERAGE-BANDWIDTH.
 func (s *snapshot) selectCeilingKbps(fairBitrate float64, viewer admission.Entitlement) int {
-	if index := s.ladder.SelectCeiling(fairBitrate, viewer); index < len(s.ladder)-1 {
+	index := s.ladder.SelectCeiling(fairBitrate, viewer)
+	if s.ShedRungs != 0 {
+		index = min(index, max(bits.TrailingZeros8(uint8(s.ShedRungs)), 1)-1)
+	}
+	if index < len(s.ladder)-1 {
 		declared := s.Window.Last().Ladder
 		return (declared[index].Bitrate + declared[index+1].Bitrate) / 2000
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 )
 
 const (
@@ -58,7 +59,17 @@ func (r *channelRegistry) hasMemory(openedCount int) bool {
 		limit /= 2
 	}
 	r.removeStartedChannels()
-	return len(r.channels)-len(r.unknown) < limit
+	if len(r.channels)-len(r.unknown) < limit {
+		return true
+	}
+	// Config.IsBroadcasting also accepts channels that are off the air, which must not displace live ones.
+	for _, other := range r.channels {
+		current := other.snapshot.Load()
+		if len(current.Window) > 0 || !current.IsAbsent && time.Since(other.createdAt) < absentChannelTimeout && !slices.Contains(r.unknown, other) {
+			limit--
+		}
+	}
+	return limit > 0
 }
 
 func (r *channelRegistry) removeStartedChannels() {
