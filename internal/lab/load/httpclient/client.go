@@ -18,8 +18,11 @@ import (
 )
 
 const (
-	cmsdName  = "cmsd-dynamic"
-	userAgent = "vaselka-bench"
+	cmsdName         = "cmsd-dynamic"
+	serverTimingName = "server-timing"
+	// upstreamMetric is in the Server-Timing of an edge that is far from the writer.
+	upstreamMetric = "upstream;"
+	userAgent      = "vaselka-bench"
 	// maxHeaderSize bounds the header section of one response.
 	maxHeaderSize = 64 << 10
 )
@@ -129,6 +132,7 @@ type Header struct {
 	Status       int
 	RetryAfter   string
 	CacheControl string
+	// ServerTiming is also set for status 200 if it has upstreamMetric.
 	ServerTiming string
 	// CMSDDynamic is set for any status. An edge sends it only near its limits.
 	CMSDDynamic string
@@ -142,7 +146,7 @@ func (h *Header) setField(name, value string) {
 		h.RetryAfter = value
 	case "cache-control":
 		h.CacheControl = value
-	case "server-timing":
+	case serverTimingName:
 		h.ServerTiming = strings.TrimPrefix(h.ServerTiming+","+value, ",")
 	case cmsdName:
 		h.CMSDDynamic = value

@@ -100,7 +100,8 @@ func (p *responseParser) parseField(name, value []byte, header *Header) (err err
 		p.state = stateChunkSize
 	case isEqualFold(name, "connection"):
 		p.closesConnection = isEqualFold(value, "close")
-	case header.Status != http.StatusOK || p.readsAllHeaders || isEqualFold(name, cmsdName):
+	case header.Status != http.StatusOK || p.readsAllHeaders || isEqualFold(name, cmsdName) ||
+		isEqualFold(name, serverTimingName) && bytes.Contains(value, []byte(upstreamMetric)):
 		header.setField(string(name), string(value))
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 
 	"golang.org/x/net/http2"
@@ -43,7 +44,9 @@ type frameReader struct {
 	header     Header
 	endsStream bool
 	// readsAllFields is set for a block whose fields are needed although its status is 200.
-	readsAllFields bool
+	readsAllFields   bool
+	blockCount       int
+	hasUpstreamDelay bool
 	// An edge repeats cmsd in every playlist while its machine is busy, which is the worst time to decode each block.
 	cmsd        string
 	encodedCMSD []byte
@@ -184,13 +187,19 @@ func (c *http2Conn) handleFrame(frame http2.Frame) {
 	}
 }
 
+// sampledBlockInterval separates the header blocks that are searched for upstreamMetric, until one has it. It is odd, because
+// playlists and parts alternate.
+const sampledBlockInterval = 15
+
 func (c *http2Conn) startHeaderBlock(frame http2.FrameHeader, fragment []byte) {
 	c.header, c.endsStream = Header{}, frame.Flags.Has(http2.FlagHeadersEndStream)
 	_, afterName, hasCMSD := bytes.Cut(fragment, encodedCMSDName)
 	if hasCMSD && len(c.encodedCMSD) > 0 && bytes.HasPrefix(afterName, c.encodedCMSD) {
 		c.header.CMSDDynamic = c.cmsd
 	}
-	c.readsAllFields = c.target.ReadsAllHeaders || hasCMSD && c.header.CMSDDynamic == ""
+	c.readsAllFields = c.target.ReadsAllHeaders || hasCMSD && c.header.CMSDDynamic == "" ||
+		c.hasUpstreamDelay || c.blockCount < sampledBlockInterval || c.blockCount%sampledBlockInterval == 0
+	c.blockCount++
 	isWhole := frame.Flags.Has(http2.FlagHeadersEndHeaders) && len(fragment) > 1
 	if isWhole && c.isTableEmpty && fragment[0] == indexedStatusOK && !c.readsAllFields {
 		c.header.Status = http.StatusOK
@@ -240,7 +249,10 @@ func (c *http2Conn) handleField(field hpack.HeaderField) {
 		c.decoder.SetEmitEnabled(c.header.Status != http.StatusOK || c.readsAllFields || c.cmsd != "")
 	case field.Name == cmsdName:
 		c.header.CMSDDynamic, c.cmsd, c.encodedCMSD = field.Value, field.Value, appendLiteral(nil, 0, field.Value)[1:]
-	case c.header.Status != http.StatusOK || c.readsAllFields:
+	case field.Name == serverTimingName && strings.Contains(field.Value, upstreamMetric):
+		c.hasUpstreamDelay = true
+		c.header.setField(field.Name, field.Value)
+	case c.header.Status != http.StatusOK || c.target.ReadsAllHeaders:
 		c.header.setField(field.Name, field.Value)
 	}
 }

@@ -49,5 +49,9 @@ func TestSkippedHeaderBlocksLoseNoFieldAndNoTableEntry(t *testing.T) {
 		for _, value := range []string{`"edge-1";mb=700`, `"edge-1";mb=700`, `"edge-1";mb=7000`, `"a";mb=700`} {
 			require.Equal(t, Header{Status: 200, CMSDDynamic: value}, exchange("200", cmsdName, value))
 		}
+		for range sampledBlockInterval {
+			exchange("200", serverTimingName, "upstream;dur=175")
+		}
+		require.Equal(t, Header{Status: 200, ServerTiming: "upstream;dur=170"}, exchange("200", serverTimingName, "upstream;dur=170"))
 	}
 }

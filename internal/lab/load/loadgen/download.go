@@ -173,8 +173,9 @@ func (d *download) finishBody() (document viewer.Document, err error) {
 		parsed := content.FindOrParse(&cache.playlists, d.text, d.text, player.ParsePlaylist)
 		d.record.setText(parsed.Text)
 		document := viewer.Document{Playlist: parsed.Value, BitrateCeiling: player.ParseBitrateCeiling(d.header.CMSDDynamic)}
+		document.UpstreamDelay = player.ParseUpstreamDelay(d.header.ServerTiming)
 		if d.transport.network.readsSendTimes {
-			document.SendTime, document.UpstreamDelay = player.ParseSendTime(d.header.ServerTiming), player.ParseUpstreamDelay(d.header.ServerTiming)
+			document.SendTime = player.ParseSendTime(d.header.ServerTiming)
 		}
 		return document, parsed.Err
 	case player.RequestSegment:
