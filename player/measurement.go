@@ -41,6 +41,9 @@ func (s *session) completeEntry(now time.Duration, transfer *entry, byteCount in
 		s.failover.contactCount = 0
 		s.fetchState.Transfer = s.describeTransfer(now, transfer)
 		s.addSample(&s.fetchState.Transfer)
+		if transfer.firstByteTime > s.arrivals.lastCompletionTime+maxBackToBackTime {
+			s.sendClock.peakServerDelay = max(s.sendClock.peakServerDelay, min(s.measureUpstreamWait(now, transfer), maxServerDelay))
+		}
 	}
 	s.arrivals.lastCompletionTime = now
 }
@@ -57,6 +60,21 @@ func (s *session) addSample(sample *estimator.Sample) {
 	s.strategy.Selector.ObserveTransfer(sample)
 }
 
+// upstreamWaitFactor is the wait for a part that a far edge may cause, in multiples of its upstream delay. It lists a part before it
+// has received it, and needs a round trip for a new rung or a lost packet. That wait says nothing about the viewer's link.
+const upstreamWaitFactor = 4
+
+func (s *session) predictDueTime(transfer *entry) time.Duration {
+	return max(s.clock.earliestArrival(&transfer.Part)+s.sendClock.serverDelay, transfer.requestTime+s.roundTrip.minimum)
+}
+
+func (s *session) measureUpstreamWait(now time.Duration, transfer *entry) time.Duration {
+	if transfer.hasHeaders {
+		now = transfer.firstByteTime
+	}
+	return min(max(0, now-s.predictDueTime(transfer)), upstreamWaitFactor*s.clock.upstreamDelay)
+}
+
 // describeTransfer returns what has been observed of an entry's response up to now.
 func (s *session) describeTransfer(now time.Duration, transfer *entry) estimator.Sample {
 	earliestArrival := s.clock.earliestArrival(&transfer.Part)
@@ -64,7 +82,7 @@ func (s *session) describeTransfer(now time.Duration, transfer *entry) estimator
 		RequestTime:        transfer.requestTime.Seconds(),
 		FirstByteTime:      now.Seconds(),
 		EndTime:            now.Seconds(),
-		DueTime:            max(earliestArrival+s.sendClock.serverDelay, transfer.requestTime+s.roundTrip.minimum).Seconds(),
+		DueTime:            (s.predictDueTime(transfer) + s.measureUpstreamWait(now, transfer)).Seconds(),
 		PreviousEndTime:    s.arrivals.lastCompletionTime.Seconds(),
 		PathLag:            min(s.roundTrip.meanLag, s.roundTrip.lastLag).Seconds(),
 		PlaylistLag:        s.roundTrip.lastLinkLag.Seconds(),

@@ -50,6 +50,9 @@ type sendClock struct {
 	connection ConnectionID
 	// offset is the arrival time minus the send time of a playlist that meets no queue.
 	offset time.Duration
+	// minSample is the least such difference on the connection. Unlike offset it owes nothing to the live clock, which it can
+	// therefore correct.
+	minSample time.Duration
 	// serverDelay is that of the newest playlist, and peakServerDelay its decaying maximum.
 	serverDelay, peakServerDelay, meanServerDelay time.Duration
 }
@@ -59,7 +62,7 @@ func (c *sendClock) removeQueueingDelay(now time.Duration, answered reload) time
 	if answered.sendTime == 0 || answered.connection != c.connection {
 		return now
 	}
-	return min(now, answered.sendTime+c.offset)
+	return min(now, answered.sendTime+c.minSample)
 }
 
 // measureLinkLag returns the share of lag that is due to the link, for a playlist that arrived at
@@ -69,8 +72,9 @@ func (c *sendClock) measureLinkLag(now time.Duration, answered reload, lag, idle
 	if answered.sendTime != 0 {
 		sample := now - answered.sendTime
 		if answered.connection != c.connection {
-			c.connection, c.offset = answered.connection, sample-lag // Another edge has another clock.
+			c.connection, c.offset, c.minSample = answered.connection, sample-lag, sample // Another edge has another clock.
 		}
+		c.minSample = min(c.minSample, sample)
 		// linkLag is between 0 and lag. Keeping it there also follows the drift and the steps of either clock.
 		c.offset = min(max(c.offset, sample-lag), sample)
 		linkLag = max(sample-c.offset, lag-maxServerDelay)

@@ -55,3 +55,10 @@ func TestSendClockSeparatesServerDelayFromLinkLag(t *testing.T) {
 	}
 	assert.Equal(t, 90*ms, clock.measureLinkLag(time.Minute, reload{connection: 2}, 90*ms, time.Second), "no send time")
 }
+
+// The live clock would otherwise move earlier by that lag, and every later playlist would seem to have met a queue.
+func TestLagOnANewConnectionIsNotRemovedFromLaterPlaylists(t *testing.T) {
+	var clock sendClock
+	clock.measureLinkLag(time.Second, reload{connection: 2, sendTime: time.Hour}, 80*time.Millisecond, time.Second)
+	assert.Equal(t, 2*time.Second, clock.removeQueueingDelay(2*time.Second, reload{connection: 2, sendTime: time.Hour + time.Second}))
+}

@@ -6,6 +6,7 @@ import { deadline } from "./latency.js";
 import { findSegmentAt, type Part } from "./playlist.js";
 import { getPartIndex, type Position } from "./position.js";
 import { findFirstOutstanding, sumRemainingBytes } from "./queue.js";
+import { maxBackToBackTime, maxServerDelay } from "./send-clock.js";
 import type { Entry, JoinedSession, Session } from "./state.js";
 import { divideDuration, type Duration, fromMilliseconds, fromSeconds, millisecond, toSeconds } from "./time.js";
 
@@ -29,6 +30,10 @@ export function completeEntry(session: Session, now: Duration, entry: Entry, byt
   if (!entry.isInit) {
     session.failover.contactCount = 0;
     addSample(session, describeTransfer(session, now, entry));
+    const { sendClock, arrivals } = session;
+    if ((entry.firstByteTime ?? now) > arrivals.lastCompletionTime + maxBackToBackTime) {
+      sendClock.peakServerDelay = Math.max(sendClock.peakServerDelay, Math.min(measureUpstreamWait(session, now, entry), maxServerDelay));
+    }
   }
   session.arrivals.lastCompletionTime = now;
 }
@@ -43,12 +48,28 @@ function addSample({ arrivals, strategy, bitrates }: Session, sample: Sample): v
   strategy.selector.observeTransfer(sample);
 }
 
+/**
+ * The wait for a part that a far edge may cause, in multiples of its upstream delay. It lists a part before it has
+ * received it, and needs a round trip for a new rung or a lost packet. That wait says nothing about the viewer's link.
+ */
+const upstreamWaitFactor = 4;
+
+function predictDueTime({ clock, sendClock, roundTrip }: Session, entry: Entry): Duration {
+  return Math.max(clock.getEarliestArrival(entry.part) + sendClock.serverDelay, entry.requestTime + roundTrip.minimum);
+}
+
+function measureUpstreamWait(session: Session, now: Duration, entry: Entry): Duration {
+  const wait = (entry.firstByteTime ?? now) - predictDueTime(session, entry);
+  return Math.min(Math.max(0, wait), upstreamWaitFactor * session.clock.upstreamDelay);
+}
+
 /** Returns what has been observed of an entry's response up to now. */
-export function describeTransfer({ clock, sendClock, roundTrip, arrivals }: Session, now: Duration, entry: Entry): Sample {
+export function describeTransfer(session: Session, now: Duration, entry: Entry): Sample {
+  const { roundTrip, arrivals } = session;
   return {
     firstByteTime: toSeconds(entry.firstByteTime ?? now),
     endTime: toSeconds(now),
-    dueTime: toSeconds(Math.max(clock.getEarliestArrival(entry.part) + sendClock.serverDelay, entry.requestTime + roundTrip.minimum)),
+    dueTime: toSeconds(predictDueTime(session, entry) + measureUpstreamWait(session, now, entry)),
     previousEndTime: toSeconds(arrivals.lastCompletionTime),
     pathLag: toSeconds(Math.min(roundTrip.meanLag, roundTrip.lastLag)),
     playlistLag: toSeconds(roundTrip.lastLinkLag),

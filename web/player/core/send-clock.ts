@@ -1,7 +1,7 @@
 import { divideDuration, type Duration, millisecond } from "./time.js";
 
 /** A longer server delay counts as congestion, because a full socket buffer delays the edge's send time too. */
-const maxServerDelay = 300 * millisecond;
+export const maxServerDelay = 300 * millisecond;
 /** The number of playlists over which the mean server delay decays. */
 const meanSampleCount = 16;
 /** It is applied at each playlist, and halves the peak server delay in 14 s. */
@@ -17,6 +17,8 @@ export class SendClock {
   #connection = 0;
   /** The arrival time minus the send time of a playlist that meets no queue. */
   #offset: Duration = 0;
+  /** The least such difference on the connection. Unlike the offset it owes nothing to the live clock, which it can therefore correct. */
+  #minSample: Duration = 0;
   /** That of the newest playlist. */
   serverDelay: Duration = 0;
   peakServerDelay: Duration = 0;
@@ -24,7 +26,7 @@ export class SendClock {
 
   /** Returns the time at which a playlist that arrived at now would have arrived on an idle link. */
   removeQueueingDelay(now: Duration, connection: number, sendTime: Duration): Duration {
-    return sendTime && connection === this.#connection ? Math.min(now, sendTime + this.#offset) : now;
+    return sendTime && connection === this.#connection ? Math.min(now, sendTime + this.#minSample) : now;
   }
 
   /** Returns the share of lag that is due to the link, for a playlist that arrived at now, idleTime after a media byte. */
@@ -33,7 +35,8 @@ export class SendClock {
     if (sendTime) {
       const sample = now - sendTime;
       // Another edge has another clock.
-      if (connection !== this.#connection) this.#offset = sample - lag;
+      if (connection !== this.#connection) [this.#offset, this.#minSample] = [sample - lag, sample];
+      this.#minSample = Math.min(this.#minSample, sample);
       this.#connection = connection;
       // linkLag is between 0 and lag. Keeping it there also follows the drift and the steps of either clock.
       this.#offset = Math.min(Math.max(this.#offset, sample - lag), sample);
