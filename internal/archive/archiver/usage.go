@@ -50,7 +50,7 @@ func NewAudienceMeter(listReports func() []*status.Report) func(channelName stri
 func measureUsage(records []*media.Record, audience Audience) (usage archive.Usage) {
 	for _, record := range records {
 		duration := media.TicksToDuration(record.Duration)
-		if usage.Duration += duration; record.Kind == media.KindPart && false {
+		if usage.Duration += duration; record.Kind == media.KindPart && len(record.Ladder) > 0 && record.Ladder[0].IsTranscoded {
 			usage.TranscodedTime += duration
 		}
 	}

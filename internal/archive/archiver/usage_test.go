@@ -1,0 +1,31 @@
+package archiver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/media"
+	"vaselka/internal/media/mediatest"
+)
+
+func TestUsageSumsTheReportsAndCountsOnlyTranscodedParts(t *testing.T) {
+	getAudience := NewAudienceMeter(func() []*status.Report {
+		return []*status.Report{
+			{Channels: map[string]status.Channel{"shop": {ViewerCount: 3, Audience: status.Audience{TimedViewerCount: 2, OnTimeViewerCount: 2}}, "other": {ViewerCount: 9}}},
+			{Channels: map[string]status.Channel{"shop": {ViewerCount: 1, Audience: status.Audience{TimedViewerCount: 2, OnTimeViewerCount: 1}}}},
+		}
+	})
+	log := mediatest.NewLog(1, 100)
+	log.AppendParts(5)
+	log.AppendGap()
+	for _, record := range log.Records[2:] {
+		record.Ladder = media.Ladder{{IsTranscoded: true}}
+	}
+	require.Equal(t, archive.Usage{
+		Duration: 2 * time.Second, TranscodedTime: 3 * media.PartTarget, ViewerSeconds: 8, PeakViewerCount: 4, ReportedViewerSeconds: 8, OnTimeViewerSeconds: 6,
+	}, measureUsage(log.Records, getAudience("shop")))
+}

@@ -1,0 +1,136 @@
+package archive_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/archive/archivetest"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/media"
+	"vaselka/internal/media/mediatest"
+)
+
+const day = 24 * time.Hour
+
+// writeEndedRecording gives the first segment a cue.
+func writeEndedRecording(t *testing.T, segmentCount int) (archivetest.MemoryStore, *archive.Recording) {
+	store, log := archivetest.NewMemoryStore(), buildLog(segmentCount)
+	log.Records[0].Cues = []media.Cue{{ID: "deal", Revision: 1, StartDate: mediatest.StartDate, Duration: time.Second}}
+	log.AppendEnd()
+	return store, archivetest.Write(t, archive.New(store), testID, "shop", log.Records)
+}
+
+// applyRetention repeats the review for as long as it is due at once.
+func applyRetention(t *testing.T, store archivetest.MemoryStore, settings metadata.RecordingSettings, now time.Time) (*archive.Recording, time.Time) {
+	for dueDate := now.Add(time.Second); ; {
+		recording, err := archive.New(store).ReadRecording(t.Context(), testID)
+		require.NoError(t, err)
+		if !dueDate.Equal(now.Add(time.Second)) {
+			return recording, dueDate
+		}
+		dueDate, err = recording.ApplyRetention(t.Context(), settings, now)
+		require.NoError(t, err)
+	}
+}
+
+func TestThinningKeepsOneRungAndExpiryKeepsTheHistory(t *testing.T) {
+	const segmentCount = 9000
+	store, written := writeEndedRecording(t, segmentCount)
+	settings := metadata.RecordingSettings{ThinningSeconds: int64(7 * day / time.Second), ThinnedRung: "360p"}
+	recording, dueDate := applyRetention(t, store, settings, written.EndDate.Add(7*day-time.Minute))
+	require.Equal(t, mediatest.Ladder, recording.Ladder)
+	require.Equal(t, written.EndDate.Add(7*day), dueDate)
+
+	recording, dueDate = applyRetention(t, store, settings, dueDate)
+	require.Equal(t, mediatest.Ladder[:1], recording.Ladder)
+	require.Equal(t, written.EndDate.Add(30*day), dueDate)
+	segments, mediaObjects := listSegments(t, recording), map[archive.ObjectID]bool{}
+	require.Len(t, segments, segmentCount)
+	for _, segment := range segments {
+		requireMedia(t, archive.New(store), segment, "240p")
+		require.Zero(t, segment.FindExtent("480p").Size)
+		mediaObjects[segment.FindExtent("240p").Object] = true
+	}
+	const pageCount = segmentCount/256 + 1
+	objectCount, _ := store.MeasureObjects("v1/objects/")
+	require.Equal(t, len(mediaObjects)+pageCount, objectCount, "every replaced object must be deleted")
+
+	recording, dueDate = applyRetention(t, store, settings, dueDate)
+	require.Zero(t, dueDate)
+	require.False(t, recording.HasMedia())
+	objectCount, _ = store.MeasureObjects("v1/objects/")
+	require.Zero(t, objectCount)
+	cues, err := recording.ListCues(t.Context())
+	require.NoError(t, err)
+	require.Len(t, cues, 1)
+	require.Equal(t, written.SumUsage(), recording.SumUsage())
+	_, err = recording.SetHold(t.Context(), true)
+	require.ErrorIs(t, err, archive.ErrExpired)
+}
+
+func TestHoldPreventsThinningExpiryAndDeletionByAStaleReader(t *testing.T) {
+	store, stale := writeEndedRecording(t, 10)
+	_, err := stale.SetHold(t.Context(), true)
+	require.NoError(t, err)
+	require.ErrorIs(t, stale.Delete(t.Context()), archive.ErrHeld)
+	for _, age := range []time.Duration{day, 100 * day} {
+		_, err = stale.ApplyRetention(t.Context(), metadata.RecordingSettings{ThinningSeconds: 1}, stale.EndDate.Add(age))
+		require.NoError(t, err)
+	}
+	held, _ := applyRetention(t, store, metadata.RecordingSettings{}, stale.EndDate.Add(100*day))
+	for _, segment := range listSegments(t, held) {
+		requireMedia(t, archive.New(store), segment, "240p")
+	}
+	require.Equal(t, mediatest.Ladder, held.Ladder)
+
+	_, err = stale.SetHold(t.Context(), false)
+	require.NoError(t, err)
+	released, _ := applyRetention(t, store, metadata.RecordingSettings{}, stale.EndDate.Add(100*day))
+	require.True(t, released.IsExpired)
+}
+
+func TestLateArchiverDoesNotBringBackADeletedRecording(t *testing.T) {
+	store, log := archivetest.NewMemoryStore(), buildLog(6)
+	log.AppendEnd()
+	stale := archivetest.Write(t, archive.New(store), testID, "shop", log.Records[:15])
+	require.ErrorIs(t, stale.Delete(t.Context()), archive.ErrOpen)
+	require.NoError(t, archivetest.Write(t, archive.New(store), testID, "shop", log.Records).Delete(t.Context()))
+	applyRetention(t, store, metadata.RecordingSettings{}, stale.EndDate)
+
+	recording, isChanged, err := stale.Append(t.Context(), archive.Batch{Segments: archivetest.SplitIntoSegments(log.Records[15:])})
+	require.NoError(t, err)
+	require.False(t, isChanged)
+	require.True(t, recording.IsDeleted)
+	objectCount, _ := store.MeasureObjects("v1/objects/")
+	require.Zero(t, objectCount)
+}
+
+func TestOpenRecordingLosesOnlyItsOldSegments(t *testing.T) {
+	store, records := archivetest.NewMemoryStore(), buildLog(9000).Records
+	archivetest.Write(t, archive.New(store), testID, "shop", records)
+	for _, firstNumber := range []uint64{1, 700, 8500, 8999} {
+		recording, _ := applyRetention(t, store, metadata.RecordingSettings{RetentionSeconds: 60}, getDate(float64(firstNumber)+60.5))
+		require.Equal(t, firstNumber, recording.FirstNumber)
+		segments := listSegments(t, recording)
+		require.Len(t, segments, int(9000-firstNumber))
+		for _, segment := range segments {
+			requireMedia(t, archive.New(store), segment, "480p")
+		}
+	}
+}
+
+func TestRungsWithEqualBytesAreStoredOnce(t *testing.T) {
+	store, records := archivetest.NewMemoryStore(), buildLog(3).Records
+	for _, record := range records {
+		record.Payload, record.Parts[1] = append(record.PartPayload(0), record.PartPayload(0)...), record.Parts[0]
+	}
+	for _, segment := range listSegments(t, archivetest.Write(t, archive.New(store), testID, "shop", records)) {
+		requireMedia(t, archive.New(store), segment, "240p")
+		require.Equal(t, segment.FindExtent("240p"), segment.FindExtent("480p"))
+	}
+	_, size := store.MeasureObjects("v1/objects/")
+	require.Equal(t, len(records)*records[0].Parts[0].Size, size)
+}
