@@ -17,7 +17,8 @@ func (s *session) handleConnected(now time.Duration, connection ConnectionID) {
 			s.recordContact(now, slot)
 		}
 		if s.isDelayedBackup(slot.edgeIndex) {
-			slot.retryTime = now + (now - slot.openTime) + backupDelay
+			// The rest of a slow handshake was spent at a busy backup, and says nothing about the current edge.
+			slot.retryTime = now + min(now-slot.openTime, (handshakeRoundTripCount+1)*s.roundTrip.minimum) + backupDelay
 		} else if slot.edgeIndex != routerIndex && s.failover.active == 0 {
 			s.activate(now, slot)
 		}

@@ -15,11 +15,13 @@ const (
 	// Gap segments arrive once a second, so gapStaleTimeout applies while the channel has no media.
 	staleTimeout    = 900 * time.Millisecond
 	gapStaleTimeout = 2500 * time.Millisecond
+	// lateSourceTimeout applies while the edge says that no edge has the part. It outlasts the takeover from a paused writer.
+	lateSourceTimeout = 1600 * time.Millisecond
 	// handshakeTimeout lets the oldest attempt survive a long round trip while newer ones replace each other.
 	handshakeTimeout = 4 * time.Second
 	// maxHandshakeGrace bounds the extra silence that a connection is allowed after a slow handshake.
 	maxHandshakeGrace = 500 * time.Millisecond
-	// backupDelay, plus the duration of its handshake, is how long a connection to the backup stays unused while the
+	// backupDelay, plus the round trips of its handshake, is how long a connection to the backup stays unused while the
 	// current edge may still answer. One request makes the backup subscribe to the channel.
 	backupDelay = 250 * time.Millisecond
 	// Attempts of a player that is offline cost the servers nothing. The first fastAttemptCount are offlineSpeedUp times
@@ -47,6 +49,10 @@ type failover struct {
 	hasEdgeFailed bool
 	// isBackupFull reports that an attempt was refused for overload. The router then knows best which edge to try.
 	isBackupFull bool
+	// isSourceLate reports that the active edge's last refusal had the reason not-ready.
+	isSourceLate bool
+	// overloadCount is the number of its refusals for overload.
+	overloadCount int
 	// receiveTime is the last arrival of any byte on the active connection, and progressTime that of a new part or
 	// of media bytes.
 	receiveTime  time.Duration
@@ -86,6 +92,8 @@ func (s *session) failureDeadline() time.Duration {
 	timeout := max(staleTimeout, s.strategy.SilenceTimeout)
 	if s.playlist != nil && s.playlist.lastPart().IsGap {
 		timeout = max(timeout, gapStaleTimeout)
+	} else if s.failover.isSourceLate {
+		timeout = max(timeout, lateSourceTimeout)
 	}
 	return min(s.silenceDeadline(), s.failover.progressTime+timeout+s.roundTrip.minimum) + s.failover.raceDelay
 }

@@ -48,6 +48,8 @@ const (
 	faultSlow
 	// faultNotLive answers 404, as for a channel that exists and has no broadcast.
 	faultNotLive
+	// faultLateSource is faultCutOff at an edge that knows the cause to be upstream.
+	faultLateSource
 )
 
 type testConnection struct {
@@ -176,7 +178,7 @@ func (s *session) serve(request *heldRequest) bool {
 		s.refuse(request, http.StatusServiceUnavailable)
 	case fault == faultSlow && !request.Position.IsBefore(s.channel.last().Position):
 		return false
-	case fault != faultCutOff && s.channel.hasReached(request.Position):
+	case fault != faultCutOff && fault != faultLateSource && s.channel.hasReached(request.Position):
 		if request.Kind != player.RequestPlaylist {
 			return s.serveMedia(request) || s.serve(request)
 		}
@@ -208,6 +210,11 @@ func (s *session) servePlaylist(request *heldRequest) {
 	render := built.Render
 	if request.IsDelta {
 		render = built.RenderDelta
+	}
+	if next, isNext := hls.BuildNextPart(records); request.AcceptsNextPart && isNext && next.Position == request.Position {
+		if _, size := s.channel.findPart(records[len(records)-1].Timeline, next.Position, request.Source.Name); size > 0 {
+			render = next.Render
+		}
 	}
 	s.respond(request, 500, true, func() { s.handlePlaylist(request.Request, render()) })
 }
@@ -245,6 +252,7 @@ func (s *session) completeBody(id player.RequestID, byteCount int) {
 func (s *session) refuse(request *heldRequest, status int) {
 	reason := map[serverFault]string{
 		faultDraining: "draining", faultStarved: "overloaded", faultOverloaded: "overloaded", faultNotLive: "not-live",
+		faultCutOff: "unconfirmed",
 	}[s.faults[request.Source.Server]]
 	s.deliverResponseAt(max(s.now+s.roundTrip/2, s.linkFreeTime), request, true, func() {
 		s.handleResponse(request.ID, status, map[string]string{"Vaselka-Reason": cmp.Or(reason, "not-ready"), "Retry-After": s.retryAfter})

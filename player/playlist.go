@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"vaselka/internal/media/hls"
@@ -12,6 +13,8 @@ import (
 
 // Playlist is a media playlist reduced to what playback needs. It is immutable, so players may share it.
 type Playlist struct {
+	// NextPart is the only member that is set if the edge has described just the part after the player's playlist.
+	NextPart *hls.NextPart
 	// Parts is in ascending order of position. It is empty only if the broadcast has ended.
 	Parts []Part
 	// Hint is the position of the next part.
@@ -31,6 +34,12 @@ type Playlist struct {
 	// segmentDuration and segmentPartCount describe a typical segment, from which future positions are predicted.
 	segmentDuration  time.Duration
 	segmentPartCount int
+
+	parsed *hls.MediaPlaylist
+	// successor caches appendNextPart, so that players who share a playlist share the next one too.
+	successor atomic.Pointer[Playlist]
+	// appendedPart is the argument from which that method made the playlist.
+	appendedPart hls.NextPart
 }
 
 // Part is one part of a media playlist.
@@ -55,6 +64,27 @@ func ParsePlaylist(body []byte) (*Playlist, error) {
 	if err != nil {
 		return nil, err
 	}
+	if next := parsed.NextPart; next != nil {
+		return &Playlist{NextPart: next}, nil
+	}
+	return buildPlaylist(parsed)
+}
+
+// appendNextPart returns the successor of a playlist whose Hint is next.Position, or the playlist itself if that is invalid.
+func (p *Playlist) appendNextPart(next *hls.NextPart) *Playlist {
+	if cached := p.successor.Load(); cached != nil && cached.appendedPart == *next {
+		return cached
+	}
+	successor, err := buildPlaylist(p.parsed.AppendPart(next))
+	if err != nil {
+		return p
+	}
+	successor.appendedPart = *next
+	p.successor.Store(successor)
+	return successor
+}
+
+func buildPlaylist(parsed *hls.MediaPlaylist) (*Playlist, error) {
 	if parsed.PartTarget <= 0 || (len(parsed.Segments) == 0 && !parsed.IsEnded) {
 		return nil, errors.New("media playlist has no EXT-X-PART-INF or no segment")
 	}
@@ -62,7 +92,7 @@ func ParsePlaylist(body []byte) (*Playlist, error) {
 		HasEnded: parsed.IsEnded, Cues: parsed.Cues, partTarget: parsed.PartTarget, partHoldBack: parsed.PartHoldBack,
 		sourceDelay: parsed.SourceDelay, isSourceDelayMeasured: parsed.IsSourceDelayMeasured,
 		isHostAway: parsed.IsHostAway, hasDeltaUpdates: parsed.SkipBoundary > 0, rungCount: len(parsed.RenditionReports) + 1,
-		ladderChangeSequence: parsed.LadderChangeSequence,
+		ladderChangeSequence: parsed.LadderChangeSequence, parsed: parsed,
 	}
 	for index := range parsed.Segments {
 		if err := playlist.appendSegment(&parsed.Segments[index], parsed.HasIndependentSegments); err != nil {

@@ -18,6 +18,9 @@ const (
 
 	defaultRetryAfterSeconds = 1
 	maxRetryAfterSeconds     = 60
+	// The pause after each refusal for overload is a second longer, up to maxOverloadDelay. With its attempts on other
+	// servers, a refused player then sends less than one request a second.
+	maxOverloadDelay = 3 * time.Second
 )
 
 // refusal is a response whose status is not 200, with its Vaselka-Reason and Retry-After fields.
@@ -69,7 +72,12 @@ func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, res
 	s.refusalStatus = response.status
 	s.recordContact(now, slot)
 	if response.status == statusUnavailable && slot.id == s.failover.active {
-		s.pauseRequests(now + response.getRetryDelay())
+		retryDelay := response.getRetryDelay()
+		if s.failover.isSourceLate = response.reason == "not-ready"; response.reason == "overloaded" {
+			s.failover.overloadCount++
+			retryDelay = max(retryDelay, min(time.Duration(s.failover.overloadCount)*time.Second, maxOverloadDelay))
+		}
+		s.pauseRequests(now + retryDelay)
 		if !response.isUpstream() {
 			s.handleUnavailableEdge(now, response.reason)
 		}

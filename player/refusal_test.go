@@ -29,6 +29,31 @@ func TestRefusedPlayerHonoursRetryAfter(t *testing.T) {
 	}
 }
 
+func TestRefusedPlayerSendsAtMostOneRequestASecond(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newConfiguredSession(t, player.Config{URL: routerURL, Seed: seed, HasConnectionPool: seed%2 == 0}, nil)
+		s.retryAfter = "1"
+		s.setFault(primary, faultOverloaded)
+		s.setFault(backup, faultOverloaded)
+		s.runFor(15 * time.Second)
+		assert.LessOrEqual(t, len(s.requests), 15, "seed %d", seed)
+		s.runFor(45 * time.Second)
+		assert.LessOrEqual(t, len(s.requests), 45, "seed %d", seed)
+	}
+}
+
+func TestTakeoverCausesNoConnection(t *testing.T) {
+	s := newSession(t, "")
+	s.runFor(10 * time.Second)
+	s.connectCount = 0
+	s.setFault(primary, faultLateSource)
+	s.setFault(backup, faultLateSource)
+	s.runFor(1200 * time.Millisecond)
+	s.clearFaults()
+	s.requireReach(5*time.Second, 0)
+	assert.Zero(t, s.connectCount)
+}
+
 func TestPlaybackIsBackWithinASecondOfAnOutage(t *testing.T) {
 	for name, disconnect := range map[string]func(*session){
 		"silence": func(s *session) {

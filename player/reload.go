@@ -95,6 +95,8 @@ func (s *session) requestPlaylist(now time.Duration, slot *connection) {
 			request.Position = s.playlist.lastPart().Position
 		}
 	}
+	// On a CDN, a second URL for each part would double the misses.
+	request.AcceptsNextPart = s.playlist != nil && request.Rung == s.playlistRung && slot.id == s.failover.active && !s.isOnCDN(slot)
 	s.sendReload(now, slot, request)
 }
 
@@ -104,6 +106,13 @@ func (s *session) sendReload(now time.Duration, slot *connection, request Reques
 
 // adoptPlaylist accepts a playlist unless it is older than the known one, so the player never goes backwards.
 func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered reload, playlist *Playlist) {
+	if playlist.NextPart != nil {
+		if s.playlist == nil || s.playlist.HasEnded || s.playlist.Hint != playlist.NextPart.Position || answered.rung != s.playlistRung {
+			slot.retryTime = answered.requestTime + refusalDelay/4 // Another answer has overtaken it.
+			return
+		}
+		playlist = s.playlist.appendNextPart(playlist.NextPart)
+	}
 	if playlist.HasEnded && (len(playlist.Parts) == 0 || s.playlist == nil) {
 		if s.playlist != nil {
 			s.collectCues(now, playlist.Cues)

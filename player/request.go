@@ -33,6 +33,8 @@ type Request struct {
 	IsBlocking bool
 	// IsDelta reports that a blocking request asks for a delta update, which omits the older segments.
 	IsDelta bool
+	// AcceptsNextPart reports that the answer may describe only the part at Position. It implies IsDelta, if the edge offers that.
+	AcceptsNextPart bool
 	// IsPrefetch reports that the request belongs to the channel of Player.Prefetch.
 	IsPrefetch bool
 	// Rung indexes Multivariant.Rungs.
@@ -61,9 +63,12 @@ func (r *Request) AppendPath(buffer []byte) []byte {
 	if r.IsBlocking {
 		buffer = strconv.AppendUint(append(append(buffer, separator), "_HLS_msn="...), r.Position.Sequence, 10)
 		buffer = strconv.AppendInt(append(buffer, "&_HLS_part="...), int64(r.Position.Part), 10)
-		if r.IsDelta {
+		switch {
+		case r.AcceptsNextPart:
+			buffer = append(buffer, "&_HLS_skip="+hls.NextPartDirective...)
+		case r.IsDelta:
 			buffer = append(buffer, "&_HLS_skip=ALL"...)
-		} else {
+		default:
 			buffer = append(buffer, "&_HLS_skip=PARTS"...)
 		}
 		separator = '&'

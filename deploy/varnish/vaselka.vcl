@@ -54,8 +54,8 @@ sub keep_blocking_directives {
     if (req.url ~ "[?&]_HLS_part=") {
         set req.http.X-Query = req.http.X-Query + "&" + regsub(req.url, "^.*?[?&](_HLS_part=[^&]*).*$", "\1");
     }
-    if (req.url ~ "[?&]_HLS_skip=(YES|v2|PARTS|ALL)(&|$)") {
-        set req.http.X-Query = req.http.X-Query + "&" + regsub(req.url, "^.*?[?&](_HLS_skip=(YES|v2|PARTS|ALL))(&.*)?$", "\1");
+    if (req.url ~ "[?&]_HLS_skip=(YES|v2|PARTS|ALL|NEXT)(&|$)") {
+        set req.http.X-Query = req.http.X-Query + "&" + regsub(req.url, "^.*?[?&](_HLS_skip=(YES|v2|PARTS|ALL|NEXT))(&.*)?$", "\1");
     }
     if (req.url ~ "[?&]stream=") {
         set req.http.X-Query = req.http.X-Query + "&" + regsub(req.url, "^.*?[?&](stream=[^&]*).*$", "\1");

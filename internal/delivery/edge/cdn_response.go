@@ -129,7 +129,7 @@ func (s *sharedStream) convertResponse(response *httpserver.Response) *httpserve
 
 // isWaitingForSource reports a 503 that other edges probably give too, so that a CDN gains nothing by trying them.
 func isWaitingForSource(response *httpserver.Response) bool {
-	return response == notReadyResponse || response == unconfirmedResponse || response == suspendedResponse
+	return response == notReadyResponse || response == unconfirmedResponse || response == suspendedResponse || response == lateWriterResponse
 }
 
 // describePathway sets what a playlist tells all viewers of the CDN.

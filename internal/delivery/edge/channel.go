@@ -19,6 +19,7 @@ type channel struct {
 	snapshot      atomic.Pointer[snapshot]
 	viewers       viewerCounter
 	playerReports cmcd.Counter
+	headCache     headCache
 	cdnAudience   cdn.Audience
 	viewingTime   viewingTimeMeter
 	// cacheIdleTime is the time after createdAt from which no cache counts as playing the channel.

@@ -62,7 +62,7 @@ func classifyResponse(response *httpserver.Response) outcome {
 		return outcomeRejected
 	case response == notReadyResponse:
 		return outcomeNotReady
-	case response == unconfirmedResponse:
+	case response == unconfirmedResponse, response == lateWriterResponse:
 		return outcomeUnconfirmed
 	}
 	return outcomeOverloaded

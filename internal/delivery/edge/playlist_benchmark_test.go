@@ -13,6 +13,7 @@ func BenchmarkPlaylist(b *testing.B) {
 	log.AppendParts(82)
 	for name, variant := range map[string]playlistVariant{
 		"full": 0, "compact": variantDelta | variantCompact, "compact-gzip": variantDelta | variantCompact | variantGzip,
+		"next-part": variantNextPart,
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -48,11 +48,19 @@ func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
 		return outcomeHeld
 	}
 	key := playlistKey{rung: w.resource.Rung, variant: w.variant, streamID: w.streamID}
+	if key.variant&variantNextPart != 0 && !set.canAnnounce(w.target, key.rung) {
+		key.variant &^= variantNextPart
+	}
 	if w.resource.Kind == hls.ResourcePlaylist {
 		key.ceilingKbps = current.selectCeilingKbps(w.list.shard.admission.FairBitrate(), w.entitlement)
 	}
 	w.stream.Respond(w.guardPlaylist(set.useSource(key).newest), httpserver.PriorityHigh)
 	return outcomeServed
+}
+
+// canAnnounce reports whether an hls.NextPart can answer a request for target on the rung.
+func (s *playlistSet) canAnnounce(target media.Position, rung string) bool {
+	return s.hasNextPart && target == s.last.Position && findPresentRung(s.last, rung) >= 0
 }
 
 // listsPosition reports whether the playlists list target or something later.

@@ -1,8 +1,6 @@
 package edge
 
 import (
-	"fmt"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,9 +12,6 @@ import (
 	"vaselka/internal/transport/httpserver"
 )
 
-// minReportedUpstreamDelay saves the bytes of a header field at an edge that is in its writer's region.
-const minReportedUpstreamDelay = 5 * time.Millisecond
-
 // playlistVariant is a set of flags that selects one of the responses that carry a playlist.
 type playlistVariant uint8
 
@@ -26,6 +21,8 @@ const (
 	variantDelta
 	variantCompact
 	variantUndated
+	// variantNextPart replaces the playlist by an hls.NextPart, which is too short to compress.
+	variantNextPart
 	variantCount = 1 << iota
 )
 
@@ -42,10 +39,12 @@ type playlistKey struct {
 
 // playlistSet holds a channel's playlists as of one record.
 type playlistSet struct {
-	channel  *channel
-	records  []*media.Record
-	last     *media.Record
-	lastPart media.Position
+	channel     *channel
+	records     []*media.Record
+	last        *media.Record
+	lastPart    media.Position
+	nextPart    hls.NextPart
+	hasNextPart bool
 	// upstreamDelay is that of the view in which last arrived.
 	upstreamDelay time.Duration
 	// sources is a list of the responses that have been requested, linked by playlistSource.next.
@@ -57,6 +56,8 @@ type playlistSet struct {
 type newestPlaylist struct {
 	playlistKey
 	channel *channel
+	// position is the newest part when the request was answered.
+	position media.Position
 }
 
 // playlistSource is a playlist that is rendered when it is first written.
@@ -76,7 +77,9 @@ func newPlaylistSet(owner *channel, view fanout.View) *playlistSet {
 		return nil
 	}
 	last := view.Window.Last()
-	return &playlistSet{channel: owner, records: records, last: last, lastPart: hls.GetLastListedPart(&last.Header), upstreamDelay: view.UpstreamDelay}
+	set := &playlistSet{channel: owner, records: records, last: last, lastPart: hls.GetLastListedPart(&last.Header), upstreamDelay: view.UpstreamDelay}
+	set.nextPart, set.hasNextPart = hls.BuildNextPart(records)
+	return set
 }
 
 // hasPlaylist reports whether rung is in the ladder, or is empty.
@@ -98,7 +101,7 @@ func (s *playlistSet) useSource(key playlistKey) *playlistSource {
 				return source
 			}
 		}
-		created := &playlistSource{playlistKey: key, set: s, next: first, newest: &newestPlaylist{key, s.channel}}
+		created := &playlistSource{playlistKey: key, set: s, next: first, newest: &newestPlaylist{key, s.channel, s.last.Position}}
 		if s.sources.CompareAndSwap(first, created) {
 			return created
 		}
@@ -115,7 +118,11 @@ func (p *newestPlaylist) Response() *httpserver.Response {
 	if !current.playlists.hasPlaylist(p.rung) || !current.playlists.isInStream(p.streamID) {
 		return notReadyResponse
 	}
-	source := current.playlists.useSource(p.playlistKey)
+	key := p.playlistKey
+	if !current.playlists.hasNextPart || current.playlists.last.Position != p.position {
+		key.variant &^= variantNextPart
+	}
+	source := current.playlists.useSource(key)
 	source.once.Do(source.build)
 	return source.response
 }
@@ -130,11 +137,10 @@ func (*newestPlaylist) GetRefusal() *httpserver.Response { return noWindowRespon
 
 // build takes the body from a simpler response where there is one, so each text is rendered and compressed once.
 func (s *playlistSource) build() {
-	head, bodyVariant := playlistHeads[s.variant], s.variant&^variantBlocking
-	if fields := s.buildOptionalFields(); len(fields) > 0 {
-		head = httpserver.NewHead(http.StatusOK, append(buildPlaylistFields(s.variant), fields...))
-	}
+	head, bodyVariant := s.set.channel.findPlaylistHead(s.variant, s.ceilingKbps, s.set.upstreamDelay), s.variant&^variantBlocking
 	switch {
+	case s.variant&variantNextPart != 0:
+		s.response = head.NewResponse(s.set.nextPart.Render())
 	case s.ceilingKbps > 0 || s.variant != bodyVariant:
 		s.response = head.NewResponse(s.buildBody(bodyVariant))
 	case s.variant&variantGzip != 0:
@@ -142,16 +148,6 @@ func (s *playlistSource) build() {
 	default:
 		s.response = head.NewResponse(s.render())
 	}
-}
-
-func (s *playlistSource) buildOptionalFields() (fields []httpserver.Field) {
-	if s.ceilingKbps > 0 {
-		fields = append(fields, httpserver.Field{Name: "CMSD-Dynamic", Value: fmt.Sprintf("%q;mb=%d", s.set.channel.config.Name, s.ceilingKbps)})
-	}
-	if delay := s.set.upstreamDelay; delay >= minReportedUpstreamDelay {
-		fields = append(fields, httpserver.Field{Name: "Server-Timing", Value: fmt.Sprintf("upstream;dur=%d", delay.Milliseconds())})
-	}
-	return fields
 }
 
 func (s *playlistSource) buildBody(variant playlistVariant) []byte {

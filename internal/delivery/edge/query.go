@@ -80,7 +80,7 @@ func parseDirective(name, value string, bitCount int, isRepeated bool) (uint64, 
 	return number, nil
 }
 
-// parseSkipDirective also accepts two values of our own, which omit the older parts. They are no separate parameter,
+// parseSkipDirective also accepts three values of our own, which omit the older parts. They are no separate parameter,
 // because every cache for Low-Latency HLS already has _HLS_skip in its key.
 func parseSkipDirective(value string) playlistVariant {
 	switch value {
@@ -90,6 +90,8 @@ func parseSkipDirective(value string) playlistVariant {
 		return variantCompact
 	case "ALL":
 		return variantDelta | variantCompact
+	case hls.NextPartDirective:
+		return variantDelta | variantCompact | variantNextPart
 	}
 	return 0
 }

@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"vaselka/internal/delivery/frontend"
-	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -16,33 +15,14 @@ var (
 	})
 )
 
-var playlistHeads = func() (heads [variantCount]*httpserver.Head) {
-	for variant := range playlistVariant(variantCount) {
-		heads[variant] = httpserver.NewHead(http.StatusOK, buildPlaylistFields(variant))
-	}
-	return heads
-}()
-
-func buildPlaylistFields(variant playlistVariant) []httpserver.Field {
-	fields := []httpserver.Field{
-		frontend.NoStoreField, frontend.AllowOriginField, {Name: "Content-Type", Value: hls.ContentType}, frontend.VaryField,
-		{Name: "Access-Control-Expose-Headers", Value: "Server-Timing, CMSD-Dynamic"},
-	}
-	if variant&variantBlocking != 0 {
-		fields[0].Value = "max-age=1"
-	}
-	if variant&variantGzip != 0 {
-		fields = append(fields, frontend.GzipField)
-	}
-	return fields
-}
-
 var (
 	notReadyResponse    = frontend.NewRetryLater(frontend.ReasonNotReady, "the requested part is not available yet")
 	noWindowResponse    = frontend.NewRetryLater(frontend.ReasonNotReady, "the HTTP/2 connection has no flow control window for the playlist")
 	unconfirmedResponse = frontend.NewRetryLater(frontend.ReasonUnconfirmed, "this edge cannot confirm that the channel is current")
-	suspendedResponse   = frontend.NewRetryLater(frontend.ReasonSuspended, "the channel is suspended until its origin has the CPU time for it")
-	overloadedResponse  = frontend.NewRetryLater(frontend.ReasonOverloaded, "this edge cannot take another channel now")
+	// lateWriterResponse keeps players from trying their backup edge, which waits for the same writer.
+	lateWriterResponse = frontend.NewRetryLater(frontend.ReasonNotReady, "this edge reaches the cluster, and waits for the channel's writer")
+	suspendedResponse  = frontend.NewRetryLater(frontend.ReasonSuspended, "the channel is suspended until its origin has the CPU time for it")
+	overloadedResponse = frontend.NewRetryLater(frontend.ReasonOverloaded, "this edge cannot take another channel now")
 	// refusedResponse keeps the connection, so that a retry costs no accept and no handshake. A cleartext HTTP/1.1 player
 	// has several connections, which would use up the file descriptors.
 	refusedResponse        = frontend.NewRetryLater(frontend.ReasonOverloaded, "this edge is at its viewer limit")

@@ -15,6 +15,8 @@ const (
 	// poll a channel that has not started.
 	idleChannelTimeout   = 4 * time.Second
 	absentChannelTimeout = time.Second
+	// maxTakeoverTime exceeds the time for which the takeover from a paused writer leaves a channel unconfirmed.
+	maxTakeoverTime = 1500 * time.Millisecond
 	// staleChannelTimeout keeps a channel in the reports after routers have sent its viewers elsewhere.
 	staleChannelTimeout = time.Minute
 )
@@ -33,9 +35,11 @@ type shard struct {
 	// viewingSessions holds those that count as viewers of a channel, and some that have closed.
 	viewingSessions []*session
 	requestCounts   requestCounts
-	lastReport      time.Time
-	stalls          holdEstimator
-	sharedHeads     map[sharedHeadKey]*httpserver.Head
+	// confirmedAt is the newest confirmation of any of the channels.
+	confirmedAt time.Time
+	lastReport  time.Time
+	stalls      holdEstimator
+	sharedHeads map[sharedHeadKey]*httpserver.Head
 	// isStarved is the only member that other goroutines read.
 	isStarved atomic.Bool
 }
@@ -82,6 +86,11 @@ func (s *shard) Tick(now time.Time) {
 		s.admission.Update(now.Sub(s.edge.startTime), admission.Usage{Usage: s.worker.Usage(), ResponseCount: s.responseCount})
 		s.worker.SetLink(s.edge.admission.Status().Link)
 	}
+}
+
+// isWriterLate reports that a channel has been unconfirmed only briefly, while the edge confirms others.
+func (s *shard) isWriterLate(current *snapshot, now time.Time) bool {
+	return now.Sub(current.ConfirmedAt) < maxTakeoverTime && s.edge.channels.config.isRecent(s.confirmedAt, now, freshnessLimit*2/3)
 }
 
 // openWaitList subscribes to a channel that has no list yet. It returns nil if that would exceed a limit.

@@ -27,6 +27,20 @@ func TestSkipDirectiveOmitsSegmentsAndParts(t *testing.T) {
 	})
 }
 
+func TestNextPartAnswersOnlyARequestForTheNewestPart(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		const path = "/live/shoes/480p.m3u8?_HLS_skip=NEXT&_HLS_msn="
+		f.publishParts(30)
+		f.requireBody(f.get(path+"113&_HLS_part=1"), http.StatusOK, "#EXTM3U\n#EXT-X-VASELKA-NEXT-PART:MSN=113,PART=1,DURATION=0.2\n")
+		require.Equal(f, 6, f.requirePlaylist(f.get(path+"113&_HLS_part=0"), "113.1").SkippedCount)
+		unwritten := f.get(path + "113&_HLS_part=1")
+		f.publishParts(1)
+		f.requirePlaylist(unwritten, "113.2")
+		f.publishParts(3)
+		f.requirePlaylist(f.get(path+"114&_HLS_part=0"), "114.0")
+	})
+}
+
 func TestGapSegmentIsItsPartsAndCoversItsDuration(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		initSection, err := fmp4.BuildInitSection(&new(encoder.NewSession("shop", 1, time.Now())).Format().Video[2], []byte{0x11, 0x90})

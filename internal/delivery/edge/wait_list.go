@@ -74,6 +74,9 @@ func (l *waitList) shortenBlockingHolds(reduction time.Duration) {
 func (l *waitList) evaluateAll(now time.Time) {
 	const prefetchDistance = 8
 	current := l.channel.snapshot.Load()
+	if current.ConfirmedAt.After(l.shard.confirmedAt) {
+		l.shard.confirmedAt = current.ConfirmedAt
+	}
 	l.access.update(l.shard.edge.findChannel(l.channel.name), now)
 	l.publicPlaylists = nil
 	waiters := l.waiters

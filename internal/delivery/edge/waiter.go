@@ -108,6 +108,8 @@ func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outc
 		return w.fail(starvedResponse)
 	case current.isFresh(now):
 		return w.fail(notReadyResponse)
+	case w.variant&variantBlocking != 0 && w.list.shard.isWriterLate(current, now):
+		return w.fail(lateWriterResponse)
 	}
 	return w.fail(unconfirmedResponse)
 }

@@ -58,7 +58,7 @@ func buildMediaPlaylist(records []*media.Record, rung string, isCompact bool) *M
 	}
 	for _, record := range slices.Backward(listed) {
 		if record.Kind == media.KindPart || record.SourceDelay > 0 {
-			playlist.SourceDelay = max(0, record.SourceDelay.Round(time.Millisecond))
+			playlist.SourceDelay = roundSourceDelay(&record.Header)
 			playlist.IsSourceDelayMeasured = record.IsSourceDelayMeasured
 			break
 		}
@@ -146,13 +146,20 @@ func areSegmentsIndependent(records []*media.Record, rung string) bool {
 
 // findLadderChange returns MediaPlaylist.LadderChangeSequence.
 func findLadderChange(records []*media.Record) uint64 {
-	isSameRung := func(a, b media.Rung) bool { return a.Name == b.Name && a.Bitrate == b.Bitrate }
 	for index := len(records) - 1; index > 0; index-- {
-		if !slices.EqualFunc(records[index].Ladder, records[index-1].Ladder, isSameRung) {
+		if !isSameLadder(records[index].Ladder, records[index-1].Ladder) {
 			return records[index].Sequence
 		}
 	}
 	return 0
+}
+
+func isSameLadder(a, b media.Ladder) bool {
+	return slices.EqualFunc(a, b, func(a, b media.Rung) bool { return a.Name == b.Name && a.Bitrate == b.Bitrate })
+}
+
+func roundSourceDelay(header *media.Header) time.Duration {
+	return max(0, header.SourceDelay.Round(time.Millisecond))
 }
 
 func buildParts(names *nameBuffer, records []*media.Record, rung string) []Part {

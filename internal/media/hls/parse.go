@@ -21,7 +21,7 @@ func ParseMediaPlaylist(text []byte) (*MediaPlaylist, error) {
 	for tag, value := range parser.scanLines(text) {
 		parser.parseLine(tag, value)
 	}
-	if parser.playlist.TargetDuration == 0 {
+	if parser.playlist.TargetDuration == 0 && parser.playlist.NextPart == nil {
 		parser.fail("EXT-X-TARGETDURATION is missing or 0")
 	}
 	if parser.err != nil {
@@ -39,6 +39,8 @@ func (p *mediaParser) parseLine(tag, value string) {
 		p.finishSegment(value)
 	case "#EXT-X-PART":
 		p.parsePart(value)
+	case nextPartTag:
+		p.parseNextPart(value)
 	case "#EXTINF":
 		duration, _, _ := strings.Cut(value, ",")
 		p.current.Duration = p.parseSeconds(duration)

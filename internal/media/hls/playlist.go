@@ -42,6 +42,8 @@ type MediaPlaylist struct {
 	// in a tag of our own, which stock players ignore (RFC 8216, section 6.3.1).
 	SourceDelay           time.Duration
 	IsSourceDelayMeasured bool
+	// NextPart is the only member that is set in a parsed answer to NextPartDirective.
+	NextPart *NextPart
 }
 
 // Segment is one media segment.

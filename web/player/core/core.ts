@@ -8,11 +8,12 @@ import { adoptMultivariant } from "./ladder.js";
 import { completeEntry, recordProgress } from "./measurement.js";
 import { parseMultivariant, parseSource } from "./multivariant.js";
 import { recordCDNAdvice } from "./pathway.js";
+import { parseNextPart } from "./next-part.js";
 import { advancePlayback } from "./playback.js";
 import { parseMediaPlaylist } from "./playlist-parser.js";
 import { buildPlaylist } from "./playlist.js";
 import { findEntry } from "./queue.js";
-import { adoptPlaylist, findReload, removeReload } from "./reload.js";
+import { adoptNextPart, adoptPlaylist, findReload, removeReload } from "./reload.js";
 import { closeIdleConnections, keepIdle } from "./reuse.js";
 import { clearRoute, failStep, handleRouteResponse, startRoute } from "./route.js";
 import { finishBroadcast, finishEvent, stopSession } from "./session.js";
@@ -155,7 +156,7 @@ export class Core {
     if (!session || (!reload && route?.request !== request)) return;
     let parsed;
     try {
-      parsed = !reload || reload.isMultivariant ? parseMultivariant(text, url) : buildPlaylist(parseMediaPlaylist(text), session.dateOrigin);
+      parsed = !reload || reload.isMultivariant ? parseMultivariant(text, url) : parseNextPart(text) ?? buildPlaylist(parseMediaPlaylist(text), session.dateOrigin);
     } catch {
       return this.#handleRefusal(session, request, { status: 0, reason: "", retryAfter: "" });
     }
@@ -164,6 +165,7 @@ export class Core {
       removeReload(session, reload);
       if ("rungs" in parsed) return adoptMultivariant(session, now, reload, parsed);
       recordReceipt(session, now, reload.connection);
+      if ("position" in parsed) return adoptNextPart(session, now, reload, parsed);
       // An ended broadcast stays listed for a while, and must not be replayed as if it were live.
       if (parsed.hasEnded && !(parsed.parts.length && session.playlist)) finishBroadcast(session, now);
       else adoptPlaylist(session, now, reload, parsed);

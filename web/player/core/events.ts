@@ -23,6 +23,8 @@ const statusGone = 410;
 const statusUnavailable = 503;
 const defaultRetryAfterSeconds = 1;
 const maxRetryAfterSeconds = 60;
+/** The pause after each refusal for overload is a second longer, up to this. A refused player then sends under one request a second. */
+const maxOverloadDelay = 3 * second;
 
 /** Reports, for status 503, that the edge waits for its source, as the other edges probably do. */
 function isUpstream({ reason, retryAfter }: Refusal): boolean {
@@ -62,7 +64,9 @@ export function handlePlaylistRefusal(session: Session, now: Duration, { connect
   session.refusalStatus = refusal.status;
   recordContact(session, now, connection);
   if (refusal.status === statusUnavailable && connection === session.active) {
-    pauseRequests(session, connection, now + getRetryDelay(refusal));
+    failover.isSourceLate = refusal.reason === "not-ready";
+    const overloadDelay = refusal.reason === "overloaded" ? Math.min(++failover.overloadCount * second, maxOverloadDelay) : 0;
+    pauseRequests(session, connection, now + Math.max(getRetryDelay(refusal), overloadDelay));
     if (!isUpstream(refusal)) handleUnavailableEdge(session, now, connection, refusal.reason);
     return;
   }

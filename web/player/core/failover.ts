@@ -17,6 +17,8 @@ const attemptInterval = second;
 export const staleTimeout = 900 * millisecond;
 /** It applies while the channel has no media, because gap segments arrive once a second. */
 const gapStaleTimeout = 2500 * millisecond;
+/** It applies while the edge says that no edge has the part, and outlasts the takeover from a paused writer. */
+const lateSourceTimeout = 1600 * millisecond;
 /** Lets the oldest attempt survive a long round trip while newer ones replace each other. */
 export const handshakeTimeout = 4 * second;
 /** How long, besides its handshake, a connection to the backup stays unused. One request subscribes the backup to the channel. */
@@ -44,7 +46,7 @@ export function getSilenceDeadline({ failover, roundTrip }: Session): Duration {
 /** Returns the time from which other connections are attempted. */
 export function getFailureDeadline(session: Session): Duration {
   const { failover, playlist, roundTrip } = session;
-  const timeout = playlist?.lastPart.isGap ? gapStaleTimeout : staleTimeout;
+  const timeout = playlist?.lastPart.isGap ? gapStaleTimeout : failover.isSourceLate ? lateSourceTimeout : staleTimeout;
   return Math.min(getSilenceDeadline(session), failover.progressTime + timeout + roundTrip.minimum) + failover.raceDelay;
 }
 
@@ -115,7 +117,9 @@ export function openConnection(session: Session, now: Duration, edgeIndex: numbe
 
 export function recordConnected(session: Session, now: Duration, connection: Connection): void {
   connection.isConnected = true;
-  if (isDelayedBackup(session, connection.edgeIndex)) connection.retryTime = now + (now - connection.openTime) + backupDelay;
+  // The rest of a slow handshake was spent at a busy backup, and says nothing about the current edge.
+  const handshakeTime = Math.min(now - connection.openTime, 3 * session.roundTrip.minimum);
+  if (isDelayedBackup(session, connection.edgeIndex)) connection.retryTime = now + handshakeTime + backupDelay;
   else if (connection.edgeIndex !== routerIndex && !session.active) activateConnection(session, now, connection);
 }
 

@@ -4,6 +4,7 @@ import { activateConnection, refusalDelay } from "./connection.js";
 import { endFailover } from "./failover.js";
 import { maxLookahead } from "./fetch.js";
 import { detectLadderChange, refreshLadder } from "./ladder.js";
+import { appendNextPart, type NextPart } from "./next-part.js";
 import { finishMigration, reviewEdge } from "./migration.js";
 import { reviewPathway } from "./pathway.js";
 import { findStartSegment, updateDeadlineExtension } from "./playback.js";
@@ -48,6 +49,15 @@ function isListingAhead(session: Session, now: Duration, connection: Connection)
   const { active, cursor, playlist, queue } = session;
   if (now >= session.playlistRequestTime + maxReloadPause) return false;
   return connection === active && cursor.position < (playlist?.hint ?? 0) && Boolean(findFirstOutstanding(session)) && !queue.at(-1)?.part.isGap;
+}
+
+export function adoptNextPart(session: Session, now: Duration, reload: Reload, next: NextPart): void {
+  const { playlist } = session;
+  if (playlist?.hint === next.position && !playlist.hasEnded && reload.rung === session.playlistRung) {
+    adoptPlaylist(session, now, reload, appendNextPart(playlist, next, session.dateOrigin));
+  } else {
+    reload.connection.retryTime = reload.requestTime + refusalDelay / 4; // Another answer has overtaken it.
+  }
 }
 
 /** Accepts a playlist unless it is older than the known one, so the player never goes backwards. */

@@ -36,7 +36,9 @@ export function requestMultivariant(session: Session, now: Duration, connection:
 export function requestPlaylist(session: Session, now: Duration, connection: Connection): void {
   const { playlist } = session;
   const position = playlist && connection === session.active && isOnCDN(session, connection) ? selectAwaitedPosition(session, now, playlist) : (playlist?.hint ?? 0);
-  const directives = `_HLS_msn=${getSequence(position)}&_HLS_part=${getPartIndex(position)}&_HLS_skip=${playlist?.hasDeltaUpdates ? "ALL" : "PARTS"}`;
+  // On a CDN, a second URL for each part would double the misses.
+  const acceptsNextPart = playlist && session.rung === session.playlistRung && connection === session.active && !isOnCDN(session, connection);
+  const directives = `_HLS_msn=${getSequence(position)}&_HLS_part=${getPartIndex(position)}&_HLS_skip=${acceptsNextPart ? "NEXT" : playlist?.hasDeltaUpdates ? "ALL" : "PARTS"}`;
   const name = `${session.multivariant.rungs[session.rung].name}.m3u8`;
   addReload(session, now, connection, sendRequest(session, now, connection, "playlist", name, directives), false);
 }

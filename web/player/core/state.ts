@@ -117,6 +117,10 @@ export class Failover {
   hasEdgeFailed = false;
   /** An attempt was refused for overload. The router then knows best which edge to try. */
   isBackupFull = false;
+  /** The active edge's last refusal had the reason not-ready. */
+  isSourceLate = false;
+  /** The number of its refusals for overload. */
+  overloadCount = 0;
   /** The last arrival of any byte on the active connection. */
   receiveTime: Duration = 0;
   /** The last arrival of a new part or of media bytes. */

@@ -199,9 +199,14 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 	c.checkListedCues(e, playlist)
 	c.trackEnd(e, playlist)
 	e.viewer.hasEnded = e.viewer.hasEnded || playlist.IsEnded
+	if playlist.Update != nil {
+		c.addUpdate(e, playlist.Update)
+	}
 	if len(playlist.Segments) > 0 {
-		c.checkPlaylistOrder(e, playlist)
 		c.checkStreamOrder(e, playlist)
+	}
+	if len(playlist.Segments) > 0 || playlist.Update != nil {
+		c.checkPlaylistOrder(e, playlist)
 		c.checkPlaylistFreshness(e, playlist)
 		e.viewer.newest.add(playlist.NewestPart(), e.endInstant())
 		e.channel.newest.add(playlist.NewestPart(), e.endInstant())

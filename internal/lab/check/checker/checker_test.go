@@ -20,6 +20,11 @@ func addPlainReload(f *fixture, viewer uint64, newest int, at history.Time) {
 	response.Viewer, response.Text = viewer, renderPlaylist(newest)
 }
 
+func addUpdate(f *fixture, requestedPart, attributes string) {
+	response := f.addResponse("240p.m3u8?_HLS_msn=102&_HLS_part="+requestedPart+"&_HLS_skip=NEXT", getPartTime(12).Add(50*millisecond))
+	response.Viewer, response.Text = 2, "#EXTM3U\n#EXT-X-VASELKA-NEXT-PART:MSN=102,"+attributes+"\n"
+}
+
 // addSilence gives the channel audio, which its first partCount parts lack.
 func addSilence(f *fixture, partCount int) {
 	f.events[1].Sent.HasAudio = true
@@ -87,6 +92,8 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 			response.Status, response.IsLastAttempt = http.StatusServiceUnavailable, true
 		}},
 
+		"update for another part":         {ruleMalformedPlaylist, func(f *fixture) { addUpdate(f, "1", "PART=2,DURATION=0.2") }},
+		"update with another duration":    {ruleListingChanged, func(f *fixture) { addUpdate(f, "2", "PART=2,DURATION=0.1") }},
 		"plain reload behind the viewer":  {rulePlaylistBackwards, func(f *fixture) { addPlainReload(f, 1, 11, getPartTime(12).Add(9*millisecond)) }},
 		"plain reload behind other clock": {rulePlaylistBackwards, func(f *fixture) { addPlainReload(f, 3, 11, getPartTime(12).Add(150*millisecond)) }},
 		"part displayed twice":            {ruleDisplayBackwards, func(f *fixture) { f.displays[12].Part-- }},

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"vaselka/internal/lab/check/history"
@@ -65,6 +66,26 @@ func (c *checker) addListings(e *exchange, playlist *m3u8.Playlist) {
 			c.addSegmentListing(e, segment, listed)
 			segment.isLast = segment.isLast || playlist.IsEnded && index == len(playlist.Segments)-1
 		}
+	}
+}
+
+// addUpdate records an update as the listing of its part on the request's rung. Its text names no channel, so it is never
+// taken for one that has been seen.
+func (c *checker) addUpdate(e *exchange, update *m3u8.Update) {
+	if !e.hasPart || update.Position != e.position {
+		c.reportExchange(ruleMalformedPlaylist, e, "update is for part %v, expected the requested one", update.Position)
+	}
+	segment := c.segment(e.channel, update.Sequence)
+	if segment == nil || !segment.isListed {
+		return
+	}
+	name := fmt.Sprintf("%s/%s/%d", segment.timeline, e.rung, update.Sequence)
+	c.addPartListing(e, segment, update.Position, m3u8.Part{URI: fmt.Sprintf("%s.%d.m4s", name, update.Part), Duration: update.Duration})
+	if update.SegmentDuration > 0 {
+		segment.partCount = cmp.Or(segment.partCount, update.Part+1)
+		c.addSegmentListing(e, segment, &m3u8.Segment{
+			Sequence: update.Sequence, Discontinuity: segment.discontinuity, Date: segment.date, URI: name + ".m4s", Duration: update.SegmentDuration,
+		})
 	}
 }
 

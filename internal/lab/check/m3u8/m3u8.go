@@ -60,10 +60,21 @@ type Playlist struct {
 	IsEnded     bool
 	// CanSkip reports that the server offers delta updates.
 	CanSkip bool
+	// Update is set instead of Segments in the answer to _HLS_skip=NEXT that describes one part.
+	Update *Update
+}
+
+// Update is one EXT-X-VASELKA-NEXT-PART tag. SegmentDuration is 0 unless the part completes its segment.
+type Update struct {
+	Position
+	Duration, SegmentDuration time.Duration
 }
 
 // NewestPart returns the position of the last part. A segment whose parts are not listed counts as its part 0.
 func (p *Playlist) NewestPart() Position {
+	if p.Update != nil {
+		return p.Update.Position
+	}
 	if len(p.Segments) == 0 {
 		return Position{}
 	}
@@ -74,7 +85,8 @@ func (p *Playlist) NewestPart() Position {
 // NextPart returns the position that a blocking reload names to wait for new media.
 func (p *Playlist) NextPart() Position {
 	newest := p.NewestPart()
-	if len(p.Segments) == 0 || p.Segments[len(p.Segments)-1].URI != "" {
+	isInProgress := p.Update != nil && p.Update.SegmentDuration == 0 || len(p.Segments) > 0 && p.Segments[len(p.Segments)-1].URI == ""
+	if !isInProgress {
 		return Position{Sequence: newest.Sequence + 1}
 	}
 	return Position{newest.Sequence, newest.Part + 1}
@@ -138,6 +150,8 @@ func (p *parser) parseLine(line string) (err error) {
 		}
 		part.Duration, err = parseSeconds(findAttribute(value, "DURATION"))
 		p.segment.Parts = append(p.segment.Parts, part)
+	case "#EXT-X-VASELKA-NEXT-PART":
+		p.playlist.Update, err = parseUpdate(value)
 	case "#EXT-X-DATERANGE":
 		p.playlist.DateRanges = append(p.playlist.DateRanges, DateRange{
 			ID: findAttribute(value, "ID"), StartDate: findAttribute(value, "START-DATE"), EndDate: findAttribute(value, "END-DATE"),
@@ -150,6 +164,14 @@ func (p *parser) parseLine(line string) (err error) {
 		}
 	}
 	return err
+}
+
+func parseUpdate(attributes string) (*Update, error) {
+	sequence, sequenceError := strconv.ParseUint(findAttribute(attributes, "MSN"), 10, 64)
+	part, partError := strconv.ParseUint(findAttribute(attributes, "PART"), 10, 15)
+	duration, durationError := parseSeconds(findAttribute(attributes, "DURATION"))
+	segmentDuration, segmentError := parseSeconds(cmp.Or(findAttribute(attributes, "SEGMENT"), "0"))
+	return &Update{Position{sequence, int(part)}, duration, segmentDuration}, errors.Join(sequenceError, partError, durationError, segmentError)
 }
 
 func (p *parser) addURI(uri string) {

@@ -26,6 +26,8 @@ type channel struct {
 	// nextPosition cannot be published before earliestPublication.
 	nextPosition        player.Position
 	earliestPublication time.Duration
+	// captureEnd is when the capture of the part before nextPosition ended.
+	captureEnd time.Duration
 }
 
 func newChannel(channels *scenario.Channels, number int) *channel {

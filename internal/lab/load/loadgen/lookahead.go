@@ -34,13 +34,19 @@ type lookahead struct {
 }
 
 func (s *session) observePlaylist(listed *channel, playlist *player.Playlist) {
-	if !s.runsAhead || len(playlist.Parts) == 0 || playlist.HasEnded {
+	switch next := playlist.NextPart; {
+	case !s.runsAhead:
+		return
+	case next != nil && next.Position == listed.nextPosition:
+		listed.captureEnd, listed.nextPosition = listed.captureEnd+next.Duration, next.GetFollowingPosition()
+	case len(playlist.Parts) > 0 && !playlist.HasEnded:
+		last := &playlist.Parts[len(playlist.Parts)-1]
+		listed.captureEnd = last.Date + last.Duration + listed.extraDateDelay - time.Duration(s.worker.config.StartTime.UnixNano())
+		listed.nextPosition = playlist.Hint
+	default:
 		return
 	}
-	last := &playlist.Parts[len(playlist.Parts)-1]
-	captureEnd := last.Date + last.Duration + listed.extraDateDelay - time.Duration(s.worker.config.StartTime.UnixNano())
-	listed.nextPosition = playlist.Hint
-	listed.earliestPublication = min(captureEnd+encoder.IngestDelay+media.PartTarget, s.worker.now+maxLookahead)
+	listed.earliestPublication = min(listed.captureEnd+encoder.IngestDelay+media.PartTarget, s.worker.now+maxLookahead)
 }
 
 // isHeld reports that the request must wait at the edge until its channel's earliestPublication.

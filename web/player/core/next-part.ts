@@ -1,0 +1,38 @@
+// An edge's answer that describes only the part after the player's playlist, as in internal/media/hls.
+
+import { buildPlaylist, type Playlist } from "./playlist.js";
+import { buildPosition, type Position } from "./position.js";
+import { parseAttributes, parseCount, parseSeconds, throwSyntaxError } from "./scanner.js";
+import type { DateOrigin, Duration } from "./time.js";
+
+const prefix = "#EXTM3U\n#EXT-X-VASELKA-NEXT-PART:";
+
+export interface NextPart {
+  position: Position;
+  duration: Duration;
+  /** It is 0 unless the part completes its segment. */
+  segmentDuration: Duration;
+  /** It is 0 unless it has changed. */
+  sourceDelay: Duration;
+}
+
+/** Returns undefined for a whole playlist. */
+export function parseNextPart(text: string): NextPart | undefined {
+  if (!text.startsWith(prefix)) return undefined;
+  const { MSN, PART, DURATION, SEGMENT = "0", "SOURCE-DELAY": sourceDelay = "0" } = parseAttributes(text.slice(prefix.length).trim());
+  const [partIndex, duration] = [parseCount(PART), parseSeconds(DURATION)];
+  if (!partIndex || !duration) throwSyntaxError("a PART and a DURATION above 0", text);
+  return { position: buildPosition(parseCount(MSN), partIndex), duration, segmentDuration: parseSeconds(SEGMENT), sourceDelay: parseSeconds(sourceDelay) };
+}
+
+/** Returns playlist itself if the result is invalid. */
+export function appendNextPart(playlist: Playlist, { duration, segmentDuration, sourceDelay }: NextPart, dateOrigin: DateOrigin): Playlist {
+  const last = playlist.segments.at(-1)!;
+  const parts = [...last.parts, { duration, isIndependent: false, isGap: false }];
+  const segment = { ...last, parts, duration: segmentDuration || last.duration + duration, isComplete: segmentDuration > 0 };
+  try {
+    return buildPlaylist({ ...playlist, segments: [...playlist.segments.slice(0, -1), segment], sourceDelay: sourceDelay || playlist.sourceDelay }, dateOrigin);
+  } catch {
+    return playlist;
+  }
+}
