@@ -69,6 +69,9 @@ type Conn struct {
 	readLimit   int32
 	cipherSuite uint16
 
+	// remainingSetupEventCount is the number of further events that may use the loop's setup credit.
+	remainingSetupEventCount uint8
+
 	state              connState
 	hasArrivalTimes    bool
 	interest           interest

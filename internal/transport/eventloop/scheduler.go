@@ -20,10 +20,13 @@ const (
 	DefaultBudget = 400 * time.Millisecond
 	// workSlice is the longest run of tasks between two polls, and so between two runs of the timers.
 	workSlice = time.Millisecond
-	// A loop that is behind throttles new connections once it has spent maxSetupCredit on them, which covers the viewers
-	// of a lost zone and delays media by less than a player's buffer. The credit grows by 1/setupRefillDivisor of the time.
+	// New connections go first until a loop that is behind has spent maxSetupCredit on them. That covers the viewers of a
+	// lost zone, whose buffers are running out, and delays the others' media by far less than theirs last. The credit grows
+	// by 1/setupRefillDivisor of the time.
 	maxSetupCredit     = 400 * time.Millisecond
 	setupRefillDivisor = 32
+	// setupEventCount covers a handshake, the first playlist and the first media.
+	setupEventCount = 6
 )
 
 type workClass int
@@ -31,22 +34,22 @@ type workClass int
 const (
 	// classDue is the accepts, the input and the answers whose deadline has come.
 	classDue workClass = iota
-	classAccept
+	// classCredited, classSetup and classThrottled are the accepts, handshakes and first events of new connections: while
+	// the loop has setup credit, without it, and without it while the loop is behind.
+	classCredited
+	classSetup
+	classThrottled
 	// classEvent is the sockets that have become writable or readable.
 	classEvent
 	// classBurst is the scheduled writes, and then the input that they caused.
 	classBurst
-	// classHandshake is the start of TLS handshakes, whose computation a HandshakePool takes over.
-	classHandshake
-	// classThrottled is the accepts and their first input, while the loop is behind and has no setup credit.
-	classThrottled
 	// classClose is the release of closed connections, each of which costs as much as several requests.
 	classClose
 	classCount
 )
 
 var classWeights = [classCount]time.Duration{
-	classDue: 35, classAccept: 7, classEvent: 7, classBurst: 7, classHandshake: 7, classThrottled: 1, classClose: 1,
+	classDue: 35, classCredited: 70, classSetup: 7, classThrottled: 1, classEvent: 7, classBurst: 7, classClose: 1,
 }
 
 // queuedConn is a connection with the time from which its work has been waiting.
@@ -57,7 +60,7 @@ type queuedConn struct {
 
 // scheduler holds a loop's waiting work.
 type scheduler struct {
-	// Each queue is in order of age. So firstEvents is for accepted connections, which have waited in the listener's queue.
+	// Each queue is in order of age. firstEvents is for new connections, and starts with their wait in the listener's queue.
 	firstEvents, events, scheduledWrites, deferredReads, handshakes queue[queuedConn]
 	urgentWrites, closedConns                                       queue[*Conn]
 	answers                                                         answerHeap
@@ -131,7 +134,9 @@ func (l *Loop) runTasks() {
 }
 
 func (l *Loop) chargeSetup(duration time.Duration) {
-	l.setupDuration += duration
+	if l.setupDuration += duration; !l.isBehind() {
+		return
+	}
 	debt := max(l.setupDebtEnd.Sub(l.now), 0) + duration*setupRefillDivisor
 	l.setupDebtEnd = l.now.Add(min(debt, (maxSetupCredit+workSlice)*setupRefillDivisor))
 }
@@ -157,16 +162,18 @@ func (l *Loop) selectTask() (selected workClass, task func(*Loop)) {
 		}
 	}
 	selected, task = classDue, l.selectDueTask()
-	acceptClass, firstEventClass := classAccept, classEvent
-	if l.isBehind() && !l.hasSetupCredit() {
-		acceptClass, firstEventClass = classThrottled, classThrottled
+	setupClass := classSetup
+	if l.hasSetupCredit() {
+		setupClass = classCredited
+	} else if l.isBehind() {
+		setupClass = classThrottled
 	}
-	consider(firstEventClass, l.firstEvents.len() > 0, (*Loop).runFirstEvent)
-	consider(acceptClass, slices.ContainsFunc(l.listeners, (*Listener).isReady), (*Loop).runAccepts)
+	consider(setupClass, l.isHandshakeReady(), (*Loop).runHandshake)
+	consider(setupClass, l.firstEvents.len() > 0, (*Loop).runFirstEvent)
+	consider(setupClass, slices.ContainsFunc(l.listeners, (*Listener).isReady), (*Loop).runAccepts)
 	consider(classEvent, l.events.len() > 0, (*Loop).runEvent)
 	consider(classBurst, l.scheduledWrites.len() > 0 && l.pacer.calculateDelay(l.now) == 0, (*Loop).runScheduledWrite)
 	consider(classBurst, l.deferredReads.len() > 0, (*Loop).runDeferredRead)
-	consider(classHandshake, l.isHandshakeReady(), (*Loop).runHandshake)
 	consider(classClose, l.closedConns.len() > 0, (*Loop).runClose)
 	return selected, task
 }

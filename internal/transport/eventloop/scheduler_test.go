@@ -16,6 +16,7 @@ func TestEventThatADeferredReadHasServedDoesNotAgeLaterInput(t *testing.T) {
 	loop, handler := newManualLoop(t), newRecordingHandler()
 	conn, peer := adoptSocketPair(t, loop, time.Now(), nil, handler)
 	loop.runFirstEvent()
+	conn.remainingSetupEventCount = 0
 	sendAndPoll := func(text string) {
 		_, err := unix.Write(peer, []byte(text))
 		require.NoError(t, err)
@@ -57,7 +58,7 @@ func TestCrowdOfNewConnectionsGetsAnEighthOfALateBurst(t *testing.T) {
 		}
 		return writeCount
 	}
-	require.InDelta(t, 200, countWrites(600), 2, "the viewers of a lost zone use the setup credit")
+	require.InDelta(t, 40, countWrites(440), 2, "the viewers of a lost zone use the setup credit")
 	require.InDelta(t, 700, countWrites(800), 2)
 }
 
@@ -114,8 +115,9 @@ func TestOldBacklogIsAcceptedFirstAndDoesNotAgeLaterConnections(t *testing.T) {
 
 func TestRequestThatWaitedForAcceptOvertakesYoungerInput(t *testing.T) {
 	loop, established, accepted := newManualLoop(t), newRecordingHandler(), newRecordingHandler()
-	_, peer := adoptSocketPair(t, loop, time.Now(), nil, established)
+	conn, peer := adoptSocketPair(t, loop, time.Now(), nil, established)
 	loop.runFirstEvent()
+	conn.remainingSetupEventCount = 0
 	_, err := unix.Write(peer, []byte("young"))
 	require.NoError(t, err)
 	_, err = loop.poll()

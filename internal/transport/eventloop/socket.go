@@ -33,6 +33,7 @@ func (l *Loop) Adopt(conn *Conn, socket Socket, tlsConfig *tls.Config, handler H
 		conn.tls = newTLSServer(conn, tlsConfig)
 	}
 	conn.conditions, conn.hasUnreadInput, conn.inputStart, conn.lastEventTime = conditionReadable, true, socket.EarliestArrival, l.now
+	conn.remainingSetupEventCount = setupEventCount
 	l.firstEvents.push(queuedConn{conn, socket.EarliestArrival})
 	return nil
 }

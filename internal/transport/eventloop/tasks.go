@@ -71,7 +71,7 @@ func (l *Loop) runEvent() { popPrefetching(&l.events).conn.handleEvent() }
 // isReadDeferrable reports whether conn has had its turn in the current burst. Its input is then most likely the
 // request for the next burst, and the last write of this one sets the tail latency.
 func (l *Loop) isReadDeferrable(conn *Conn) bool {
-	return conn.lastBurst == l.burstNumber && conn.state == stateOpen
+	return conn.lastBurst == l.burstNumber && conn.state == stateOpen && conn.remainingSetupEventCount == 0
 }
 
 // deferRead queues the unread input of conn.
@@ -90,7 +90,13 @@ func (l *Loop) continueRead(conn *Conn) {
 }
 
 func (l *Loop) addConditions(conn *Conn, added conditions, start time.Time) {
-	if conn.conditions == 0 {
+	switch {
+	case conn.conditions != 0:
+	case conn.remainingSetupEventCount > 0 && l.hasSetupCredit():
+		conn.remainingSetupEventCount--
+		l.firstEvents.push(queuedConn{conn, start})
+	default:
+		conn.remainingSetupEventCount = 0
 		l.events.push(queuedConn{conn, start})
 	}
 	conn.conditions |= added

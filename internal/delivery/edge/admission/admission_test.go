@@ -69,7 +69,7 @@ func TestCostOfReconnectionsRefusesNoViewerWhoFailsOver(t *testing.T) {
 		limitRung := func(player *simulatedPlayer) { player.maxRung = 1 }
 		s.cpuShare = 0.3
 		require.Zero(t, s.join(4000, 10*time.Second, PriorityNew, limitRung))
-		s.cpuShare = 0.18 // Accepts and cold channels take the rest.
+		s.cpuShare, s.setupShare = 0.22, 0.2 // Handshakes take a quarter of the core.
 		assert.Zero(t, s.join(2000, 3*time.Second, PriorityFailover, limitRung))
 	})
 }

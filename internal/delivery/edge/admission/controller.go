@@ -44,7 +44,7 @@ type thresholds struct {
 }
 
 var (
-	processorThresholds = thresholds{0.8, [...]float64{0.85, 0.85, 1}}
+	processorThresholds = thresholds{0.8, [...]float64{0.9, 0.9, 0.95}}
 	linkThresholds      = thresholds{0.9, [...]float64{0.9, 0.94, 1.1}}
 )
 

@@ -63,6 +63,8 @@ type demand struct {
 	viewerCount float64
 	// minBitrate and maxBitrate are the sums under the lowest ceiling and without one.
 	minBitrate, maxBitrate float64
+	// playedBitrate is the sum of the rungs that are being played.
+	playedBitrate float64
 	// steps holds the growth of the sum when the fair bitrate exceeds each level.
 	steps [levelCount]float32
 	// overheadBitrate is a viewer's mean output besides media: playlists and response heads.

@@ -24,6 +24,8 @@ type simulation struct {
 	usages []Usage
 	// cpuShare is the share of a core that each worker gets, and linkBitrate the network's true rate of payload.
 	cpuShare, linkBitrate float64
+	// setupShare is the share of each worker's time that new connections take.
+	setupShare float64
 	// hasShortQueue makes a full link add no delay, so that only losses show it.
 	hasShortQueue bool
 	players       []*simulatedPlayer
@@ -67,19 +69,26 @@ func (s *simulation) join(count int, duration time.Duration, priority Priority, 
 	stepCount := int(duration / UpdateInterval)
 	for stepIndex := range stepCount {
 		for range (count + stepIndex) / stepCount {
-			player := &simulatedPlayer{workerIndex: len(s.players) % len(s.workers), maxRung: 4, phase: s.random.IntN(5), speed: 1}
-			for _, change := range configure {
-				change(player)
-			}
-			if player.viewer = s.Worker(player.workerIndex).NewViewer(player, s.random.Float64()); player.viewer.Admit(priority, true) && player.viewer.StartMedia(true, s.now) {
-				s.players = append(s.players, player)
-			} else {
+			if !s.admitPlayer(priority, configure...) {
 				refusedCount++
 			}
 		}
 		s.step()
 	}
 	return refusedCount
+}
+
+func (s *simulation) admitPlayer(priority Priority, configure ...func(*simulatedPlayer)) bool {
+	player := &simulatedPlayer{workerIndex: len(s.players) % len(s.workers), maxRung: 4, phase: s.random.IntN(5), speed: 1}
+	for _, change := range configure {
+		change(player)
+	}
+	player.viewer = s.Worker(player.workerIndex).NewViewer(player, s.random.Float64())
+	isAdmitted := player.viewer.Admit(priority, true) && player.viewer.StartMedia(true, s.now)
+	if isAdmitted {
+		s.players = append(s.players, player)
+	}
+	return isAdmitted
 }
 
 // keepPlayers closes all but the first count.
@@ -120,7 +129,7 @@ func (s *simulation) step() {
 	for index := range utilizations {
 		utilizations[index] *= (0.9 + 0.2*s.random.Float64()) / s.cpuShare
 	}
-	pacedBitrate := min(bitrate/max(slices.Max(utilizations), 1), s.Status().Link.PacingBitrate)
+	pacedBitrate := min(bitrate/max(slices.Max(utilizations)/(1-s.setupShare), 1), s.Status().Link.PacingBitrate)
 	s.sentBitrate = min(pacedBitrate, s.linkBitrate)
 	s.deliveredShare = (s.sentBitrate + 1) / (bitrate + 1)
 	for _, player := range s.players {
@@ -129,7 +138,8 @@ func (s *simulation) step() {
 	for index, worker := range s.workers {
 		usage := &s.usages[index]
 		usage.IsSpareDurationKnown, usage.IsOverloaded = true, pacedBitrate < bitrate
-		usage.SpareDuration += time.Duration(max(1-s.deliveredShare*utilizations[index], 0) * float64(UpdateInterval))
+		usage.SpareDuration += time.Duration(max(1-s.setupShare-s.deliveredShare*utilizations[index], 0) * float64(UpdateInterval))
+		usage.SetupDuration += time.Duration(s.setupShare * float64(UpdateInterval))
 		worker.Update(s.now, *usage)
 	}
 }

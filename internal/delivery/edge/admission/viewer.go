@@ -191,5 +191,6 @@ func (v *Viewer) addDemand(total *demand, fairBitrate float64, now time.Duration
 			maxIndex = topIndex
 		}
 	}
+	total.playedBitrate += v.ladder[v.rungIndex]
 	total.addViewer(v.ladder, minIndex, maxIndex, v.Entitlement)
 }

@@ -24,15 +24,23 @@ const (
 	// net/http, whose busy time is unknown. Above maxWorkRate, clients have asked for many cheap responses.
 	minWorkRate = 2.5e9
 	maxWorkRate = 40e9
+	// A worker that has been behind for over starvedShare of the last seconds really has less, down to minStarvedWorkRate.
+	starvedShare       = 0.2
+	minStarvedWorkRate = minWorkRate / 8
 	// batchingGain is the most by which the estimate understates a worker that has spare time. A busier one serves
 	// more viewers per wake-up and per rendered playlist.
-	batchingGain = 0.45
-	// recentCapacityDecay applies per update, and makes 2% per second.
-	recentCapacityDecay = 0.996
+	batchingGain = 0.37
 	// While a crowd connects, its handshakes compete for the cores, and the worker's waits look like the cost of serving. So
-	// each disturbingSetupShare of time spent on connections slows the estimate of that cost, by up to maxCostInertia.
+	// each disturbingSetupShare of time spent on connections slows the estimate of that cost, by up to maxCostInertia,
+	// unless the worker falls behind.
 	disturbingSetupShare = 0.02
 	maxCostInertia       = 6
+	// New connections use the worker's reserve. If they keep taking more than setupReserve of its time, they get a budget of
+	// up to maxSetupBudget. Otherwise the viewers would be late, and would reconnect too.
+	setupReserve, maxSetupBudget = 0.08, 0.3
+	// Most of a viewer's cost does not depend on its bitrate, so half as many viewers again would take all of the bitrate.
+	// The worker uses its reserve, up to the limit for new viewers, to keep protectedBitrateShare of the recent mean.
+	protectedBitrateShare = 0.5
 
 	// A viewer gets one playlist and one part per part duration. No connection counts for more than maxCostFactor
 	// times these rates, so that a flood of requests cannot pass for the cost of a viewer.
@@ -60,9 +68,10 @@ type Worker struct {
 	viewerCount, responseRate, overheadBitrate float64
 	// unpaidDebtEnd is Viewer.upstreamDebtEnd for all closed connections together.
 	unpaidDebtEnd time.Duration
-	// recentCapacity lets viewers who fail over fill the capacity that was measured before they came. Their
-	// reconnections saturate the worker for some seconds, which looks like a loss of capacity.
-	recentCapacity float64
+	// These are slow moving averages of the time spent on opening and closing connections, and of the time spent behind.
+	setupShare, overloadedShare float64
+	// recentBitrate is a decaying maximum of the viewers' mean bitrate.
+	recentBitrate float64
 }
 
 // Usage holds a worker's totals.
@@ -120,7 +129,14 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 	weight := 1 - math.Exp(-elapsedSeconds/measurementWindow.Seconds())
 	updateAverage := func(average *float64, value float64) { *average += weight * (value - *average) }
 	work := 8*float64(usage.SentSize-w.previous.SentSize) + responseWork*float64(usage.ResponseCount-w.previous.ResponseCount)
-	costWeight := weight / min(1+setupShare/disturbingSetupShare, maxCostInertia)
+	costWeight := weight
+	if !usage.IsOverloaded {
+		costWeight /= min(1+setupShare/disturbingSetupShare, maxCostInertia)
+	}
+	w.setupShare += weight / maxCostInertia * (setupShare - w.setupShare)
+	if w.overloadedShare *= 1 - weight/maxCostInertia; usage.IsOverloaded {
+		w.overloadedShare += weight / maxCostInertia
+	}
 	w.workRate += costWeight * (work/elapsedSeconds - w.workRate)
 	w.costUtilization += costWeight * (utilization - w.costUtilization)
 	updateAverage(&w.utilization, utilization)
@@ -138,21 +154,25 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 func (w *Worker) publishLoad(load *workerLoad) {
 	capacity := minWorkRate
 	if w.previous.IsSpareDurationKnown {
+		minRate := minWorkRate
+		if w.overloadedShare > starvedShare {
+			minRate = minStarvedWorkRate
+		}
 		assumed := max(priorUtilization-w.costUtilization, 0)
-		capacity = min(max((w.workRate+assumed*priorWorkRate)/(w.costUtilization+assumed), minWorkRate), maxWorkRate)
+		capacity = min(max((w.workRate+assumed*priorWorkRate)/(w.costUtilization+assumed), minRate), maxWorkRate)
 	}
 	// Viewers who join fetch their buffer at once, which says nothing about their later rate of responses.
 	responseRate := min((w.responseRate+typicalResponseRate)/(w.viewerCount+1), typicalResponseRate)
 	load.demand.overheadBitrate = (w.overheadBitrate + typicalOverheadBitrate) / (w.viewerCount + 1)
-	cacheWork := w.cacheUsage.workRate
-	load.processor = load.demand.allocate(max(processorThresholds.target*capacity-cacheWork, 0), max(capacity-cacheWork, 0), responseWork*responseRate)
+	cacheWork, viewerCount := w.cacheUsage.workRate, load.demand.viewerCount
+	w.recentBitrate = max(w.recentBitrate*heldDecay, load.demand.playedBitrate/(viewerCount+1))
+	protectedWork := cacheWork + viewerCount*(responseWork*responseRate+protectedBitrateShare*w.recentBitrate)
+	target := min(max(protectedWork, processorThresholds.target*capacity), processorThresholds.limits[PriorityNew]*capacity)
+	// Caches and new connections come out of what the viewers share.
+	otherWork := cacheWork + min(max(w.setupShare-setupReserve, 0), maxSetupBudget)*capacity
+	load.processor = load.demand.allocate(max(target-otherWork, 0), max(capacity-otherWork, 0), responseWork*responseRate)
 	load.cacheBitrate = w.cacheUsage.bitrate
 	load.cacheLoad = load.demand.calculateCacheLoad(cacheWork, processorThresholds.target*capacity, responseWork*responseRate)
-	load.saturatedCapacity = load.processor.minRateCapacity * (1 + batchingGain*min((1-w.utilization)/(1-processorThresholds.limits[PriorityNew]), 1))
-	if limit := processorThresholds.limits[PriorityFailover]; w.utilization < limit {
-		w.recentCapacity = max(w.recentCapacity, load.processor.minRateCapacity/limit)
-	}
-	w.recentCapacity *= recentCapacityDecay
-	load.saturatedCapacity = max(load.saturatedCapacity, w.recentCapacity)
+	load.saturatedCapacity = load.processor.minRateCapacity * (1 + batchingGain*min(max(1-w.utilization-w.setupShare, 0)/(1-processorThresholds.target), 1))
 	w.load.Store(load)
 }
