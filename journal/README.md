@@ -32,6 +32,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | Delivery | [Fan-out tree](fanout-tree.md) | How does an edge find its parent, and know that it is current? |
 | | [Retention](retention.md) | When do a name's 16 s start? |
 | | [Routing](routing.md) | Which edges serve a channel? |
+| | [Regions](regions.md) | Where is a broadcast stored, and what does a distant etcd cost? |
 | | [Router snapshot](router-snapshot.md) | How does a router select among 1,000 edges without blocking? |
 | | [Playlist shape](playlist-shape.md) | What does a playlist list? |
 | Edge | [Requests](edge-requests.md) | How is a held request answered? |

@@ -89,7 +89,7 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 			}
 		}
 		if r.cluster != nil && r.scenario.Cluster.RegionCount > 0 {
-			config.NearbyAddresses = r.listAddressesOfHostRegion(name, config.Addresses)
+			config.Addresses = r.listAddressesOfHostRegion(name, config.Addresses)
 		}
 		if !r.scenario.Channels.IsSynchronized {
 			// Multiples of the golden ratio spread any number of channels evenly over a segment.

@@ -1,0 +1,19 @@
+# Three distant regions, each with hosts and viewers. Writers and zones fail in each, so also far from the leader of etcd.
+duration: 3m
+channels: {count: 3, ladder_kbps: [30, 70, 140, 280, 500]}
+cluster:
+  regions: 3
+  origins: 4
+  relays: 1
+  edges: 2
+  links:
+    - {between: [region-1, region-2], round_trip: 80ms}
+    - {between: [region-2, region-3], round_trip: 170ms}
+    - {between: [region-1, region-3], round_trip: 250ms}
+history: {viewers: 15}
+audiences:
+  - {viewers: 45, ramp: 3s}
+faults:
+  - {action: kill, targets: [writer], at: 30s, duration: 2s, repeat: 6}
+  - {action: pause, targets: [writer], duration: 3s, repeat: 3}
+  - {action: kill, targets: [zone], duration: 5s, repeat: 3}
