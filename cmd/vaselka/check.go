@@ -15,8 +15,8 @@ func newCheckCommand() *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "check HISTORY",
-		Short: "Judge a recorded history against the promises P1 to P5",
-		Long: `Judge a recorded history against the promises P1 to P5, and exit with status 1 on a violation.
+		Short: "Judge a recorded history against the promises P1 to P6",
+		Long: `Judge a recorded history against the promises P1 to P6, and exit with status 1 on a violation.
 The status is 3 if a fault only missed its time target.
 
 HISTORY is a directory that "vaselka bench", "vaselka record" or "vaselka encode" wrote, or one file of it.`,

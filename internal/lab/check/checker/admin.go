@@ -46,6 +46,7 @@ func (c *checker) addRevocation(revocation *history.Revocation) {
 
 func (c *checker) addCue(source int, cue *history.Cue) {
 	c.report.CueCount++
+	c.channel(cue.Channel).recording.addCue(cue, c.now)
 	if channel := c.channel(cue.Channel); cue.IsEnd {
 		channel.endedCues[cue.ID] = instant{source, c.now}
 	} else {

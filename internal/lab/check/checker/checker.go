@@ -1,4 +1,4 @@
-// Package checker judges a history against the promises P1 to P5, with one file per promise.
+// Package checker judges a history against the promises P1 to P6, with one file per promise.
 //
 // It shares no logic with the server: it has its own reading of playlists, URLs and fMP4. It reads a history once,
 // and keeps only the newest segments of each channel and the viewers that are still watching.
@@ -103,6 +103,10 @@ func (c *checker) handleEvent(source int, event *history.Event) {
 	if event.Summary != nil {
 		c.options.Summary = cmp.Or(c.options.Summary, event.Summary)
 		c.report.CountedViolations = c.options.Summary.Violations
+		return
+	}
+	if event.Replay != nil { // Recordings are read after the run, whose end c.now remains.
+		c.addReplay(event.Replay)
 		return
 	}
 	c.now = event.Time
@@ -261,6 +265,7 @@ func (c *checker) finish() *Report {
 		}
 		c.measureFinalOutage(channel)
 		c.checkCues(channel)
+		c.checkRecording(channel)
 	}
 	c.checkQuality()
 	c.report.Faults, c.report.faultLog = c.faults.summarize(), c.faults

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Coverage says how much evidence the history has for each clause of P1, P3 and P4.
+// Coverage says how much evidence the history has for each clause of P1, P3, P4 and P6.
 type Coverage struct {
 	// AuditedPartCount counts the advertised parts whose copies were looked up in the files of AuditedNodes, and
 	// UnauditedPartCount the others.
@@ -39,6 +39,12 @@ type Coverage struct {
 	// MinDateError and MaxDateError are the extremes of a date less its capture time. A positive one shows video as too fresh.
 	MinDateError time.Duration `json:"min_date_error_ns"`
 	MaxDateError time.Duration `json:"max_date_error_ns"`
+
+	// RecordedPartCount counts the listed parts that were looked up in a recording, once per rung, and RecordedBodyCount those whose bytes were
+	// compared too. RecordedCueCount counts the confirmed changes of cues that were looked up.
+	RecordedPartCount int `json:"recorded_part_count"`
+	RecordedBodyCount int `json:"recorded_body_count"`
+	RecordedCueCount  int `json:"recorded_cue_count"`
 }
 
 func (r *Report) listUncheckedClauses() {
@@ -53,6 +59,8 @@ func (r *Report) listUncheckedClauses() {
 	requireEvidence(P1, "retrievability", r.RetrievedNameCount)
 	requireEvidence(P3, "the 600 ms bound", r.TimedAnswerCount)
 	requireEvidence(P4, "that an encoder sent the frames", r.RecomputedBodyCount-r.UnknownSenderBodyCount)
+	requireEvidence(P6, "the same bytes", r.RecordedBodyCount)
+	requireEvidence(P6, "cues", r.RecordedCueCount)
 }
 
 func (c *Coverage) writeCoverage(table io.Writer) {
@@ -67,4 +75,7 @@ func (c *Coverage) writeCoverage(table io.Writer) {
 		c.RecomputedBodyCount, c.UnknownSenderBodyCount)
 	fmt.Fprintf(table, "dates and cues\t%d dates were within %+d to %+d ms of their capture times, and %d acknowledged cues were looked up\n",
 		c.DateCount, c.MinDateError.Milliseconds(), c.MaxDateError.Milliseconds(), c.CueCount)
+	if c.RecordedPartCount > 0 {
+		fmt.Fprintf(table, "recordings\t%d listed parts and %d changes of cues were looked up, and %d bodies were compared\n", c.RecordedPartCount, c.RecordedCueCount, c.RecordedBodyCount)
+	}
 }

@@ -13,7 +13,7 @@ import (
 	"vaselka/internal/lab/check/history"
 )
 
-// Promise is the name of one of the five promises.
+// Promise is the name of one of the six promises.
 type Promise string
 
 // The promises, which docs/promises.md states in full.
@@ -23,11 +23,12 @@ const (
 	P3 Promise = "P3"
 	P4 Promise = "P4"
 	P5 Promise = "P5"
+	P6 Promise = "P6"
 )
 
 var promiseTitles = map[Promise]string{
 	P1: "two copies, unchanging bytes", P2: "numbers move forward", P3: "timely, fresh playlists",
-	P4: "losses are marked", P5: "latency and stalls",
+	P4: "losses are marked", P5: "latency and stalls", P6: "complete recordings",
 }
 
 // maxExampleCount is the number of violations of one rule that a report describes. It counts all of them.
@@ -102,7 +103,7 @@ type FaultResult struct {
 	Label string `json:"label"`
 	Count int    `json:"count"`
 	Effect
-	// MissedTargets describes each limit that a repetition exceeded. A missed target is not a violation of P1 to P5.
+	// MissedTargets describes each limit that a repetition exceeded. A missed target is not a violation of P1 to P6.
 	MissedTargets []string `json:"missed_targets,omitempty"`
 }
 

@@ -100,6 +100,8 @@ type channelState struct {
 	hasAudio    bool
 	continuity  continuityState
 	adminState
+	// recording is nil unless the channel is recorded.
+	recording *recordingState
 
 	// isProbed reports that an unshaped client follows the channel throughout, so that its intervals are meaningful.
 	isProbed         bool
@@ -167,6 +169,7 @@ func (c *checker) retireOldestSegment(channel *channelState) {
 	c.checkCopies(channel, segment)
 	c.checkWholeSegments(channel, segment)
 	c.checkContinuity(channel, segment)
+	channel.recording.addSegment(segment)
 }
 
 type observation struct {

@@ -49,6 +49,7 @@ type Event struct {
 	Level      *Level      `json:"level,omitempty"`
 	Revocation *Revocation `json:"revocation,omitempty"`
 	Cue        *Cue        `json:"cue,omitempty"`
+	Replay     *Replay     `json:"replay,omitempty"`
 	Summary    *Summary    `json:"summary,omitempty"`
 	// DelayStart is set if the recording process did not run from then until Time or, with DelayLoop, if that event
 	// loop was behind with its timers.

@@ -8,6 +8,7 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/faults/s3server"
 	"vaselka/internal/node/launcher"
 )
 
@@ -23,7 +24,13 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 			topology.RoleArchiver: shape.ArchiverCount,
 		},
 	}
+	if r.archiveServer != nil {
+		config.ArchiveURL = r.archiveServer.ArchiveURL
+	}
 	config.ConfigureNode = func(node *launcher.NodeConfig) {
+		if r.archiveServer != nil {
+			node.Environment = append(node.Environment, s3server.ListCredentials()...)
+		}
 		if r.injector != nil {
 			r.injector.ConfigureNode(node)
 		}

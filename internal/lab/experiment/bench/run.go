@@ -17,6 +17,7 @@ import (
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/faults/chaos"
+	"vaselka/internal/lab/faults/s3server"
 	"vaselka/internal/lab/load/browser/audience"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/lab/load/loadgen"
@@ -50,6 +51,8 @@ type run struct {
 	startTime    time.Time
 	// injector is nil unless the scenario has faults, or links between nodes.
 	injector *chaos.Injector
+	// archiveServer is nil unless the scenario has faults of the archive's store.
+	archiveServer *s3server.Server
 	// uplinks is nil unless the scenario shapes the hosts' links.
 	uplinks *tun.Network
 
@@ -133,6 +136,12 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 		r.injector = chaos.NewInjector(r.scenario)
 		defer func() { err = errors.Join(err, r.injector.Close()) }()
 	}
+	if r.injector != nil && chaos.NeedsArchiveServer(r.scenario) {
+		if r.archiveServer, err = s3server.Start(); err != nil {
+			return nil, err
+		}
+		defer r.archiveServer.Close()
+	}
 	if r.endpoints == nil {
 		if err := r.startCluster(ctx); err != nil {
 			return nil, err
@@ -160,15 +169,21 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 	if !r.options.RunsViewers && !r.scenario.Channels.IsSynchronized {
 		defer encoder.LimitProcessors(len(r.hosts))()
 	}
-	ctx, stopEncoders := context.WithCancel(ctx)
+	r.declareRecordings()
+	encoderContext, stopEncoders := context.WithCancel(ctx)
 	var encoders sync.WaitGroup
 	defer encoders.Wait()
 	defer stopEncoders()
 	hostStartTime := time.Now()
 	for _, host := range r.hosts {
-		encoders.Go(func() { r.addFailure(r.runHost(ctx, host, hostStartTime)) })
+		encoders.Go(func() { r.addFailure(r.runHost(encoderContext, host, hostStartTime)) })
 	}
-	result, err = r.measure(ctx)
+	result, err = r.measure(encoderContext)
+	if err == nil && len(r.listRecordedChannels()) > 0 {
+		stopEncoders()
+		encoders.Wait()
+		r.addFailure(r.auditRecordings(ctx))
+	}
 	if err == nil && r.options.RunsEncoders && !r.options.isWholeRun() {
 		// The clean-up can take a minute on an overloaded cluster, and the process may be killed during it.
 		r.addFailure(r.writeResult(result))
@@ -256,7 +271,7 @@ func (r *run) measure(ctx context.Context) (_ *ShardResult, err error) {
 func (r *run) injectFaults(ctx context.Context) {
 	wait.SleepUntil(ctx, r.startTime)
 	logger := slog.New(slog.NewTextHandler(r.options.Progress, nil))
-	r.addFailure(r.injector.Run(ctx, chaos.Testbed{Cluster: r.cluster, Hosts: r.hosts, Recorder: r.recorder, Logger: logger}))
+	r.addFailure(r.injector.Run(ctx, chaos.Testbed{Cluster: r.cluster, Hosts: r.hosts, ArchiveServer: r.archiveServer, Recorder: r.recorder, Logger: logger}))
 }
 
 func (r *run) writeResult(result *ShardResult) error {

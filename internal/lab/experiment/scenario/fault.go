@@ -44,6 +44,18 @@ const (
 	ActionRandom          Action = "random"
 )
 
+// Faults of the archive's store, which run beside the later entries.
+const (
+	ActionFailArchive          Action = "fail_archive"
+	ActionHangArchive          Action = "hang_archive"
+	ActionLoseArchiveResponses Action = "lose_archive_responses"
+)
+
+// IsArchiveFault reports whether the action applies to the archive's store.
+func (a Action) IsArchiveFault() bool {
+	return a == ActionFailArchive || a == ActionHangArchive || a == ActionLoseArchiveResponses
+}
+
 // Changes that are made during another fault, and that must still hold after it.
 const (
 	// ActionRevokeKey revokes the key of an encoder that keeps trying it.
@@ -62,6 +74,7 @@ var (
 	otherActions = []Action{
 		ActionStallUplink, ActionShapeUplink, ActionResetConnection, ActionRestartEncoder, ActionSecondEncoder, ActionStopRung,
 		ActionOmitKeyframe, ActionRecreateChannel, ActionRotateKey, ActionPostCues, ActionChurn, ActionRandom,
+		ActionFailArchive, ActionHangArchive, ActionLoseArchiveResponses,
 	}
 )
 
@@ -79,11 +92,12 @@ const (
 	// TargetSuccessor is the origin to which the encoder connects next. It is hit during its takeover.
 	TargetSuccessor Target = "successor"
 	// TargetIngest is the node to which the host is connected.
-	TargetIngest  Target = "ingest"
-	TargetRelay   Target = "relay"
-	TargetEdge    Target = "edge"
-	TargetRouter  Target = "router"
-	TargetControl Target = "control"
+	TargetIngest   Target = "ingest"
+	TargetRelay    Target = "relay"
+	TargetEdge     Target = "edge"
+	TargetRouter   Target = "router"
+	TargetControl  Target = "control"
+	TargetArchiver Target = "archiver"
 	// TargetZone is every node in the writer's zone.
 	TargetZone Target = "zone"
 	// TargetRegion is every node in the writer's region.
@@ -156,12 +170,15 @@ func (s *Scenario) validateFault(v *validator, index int) {
 	if fault.Action.HasTargets() {
 		v.require(len(fault.Targets) > 0, path+"targets", "empty", "a list such as [writer]")
 	}
-	if fault.Action == ActionRandom || fault.Action == ActionChurn {
+	if fault.Action.IsArchiveFault() {
+		v.require(s.Cluster.ArchiverCount > 0, path+"action", fault.Action, "another action, because cluster.archivers is 0")
+	}
+	if fault.Action == ActionRandom || fault.Action == ActionChurn || fault.Action.IsArchiveFault() {
 		v.require(fault.Duration > 0, path+"duration", fault.Duration, "the time for which the action goes on")
 	}
 	for targetIndex, target := range fault.Targets {
 		requireOneOf(v, fmt.Sprintf("%stargets[%d]", path, targetIndex), target, TargetWriter, TargetStore,
-			TargetSuccessor, TargetIngest, TargetRelay, TargetEdge, TargetRouter, TargetControl, TargetZone, TargetRegion, TargetOrigins, TargetAll)
+			TargetSuccessor, TargetIngest, TargetRelay, TargetEdge, TargetRouter, TargetControl, TargetArchiver, TargetZone, TargetRegion, TargetOrigins, TargetAll)
 	}
 	isSet := func(key string, actions ...Action) bool {
 		_, isPresent := v.lines[path+key]

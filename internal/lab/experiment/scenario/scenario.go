@@ -213,7 +213,7 @@ type Cluster struct {
 	RouterCount  int `yaml:"routers"`
 	// IngestCount is the number of ingest nodes. If there are none, RTMP hosts connect to origins.
 	IngestCount int `yaml:"ingests"`
-	// ArchiverCount is the number of archivers, which record to a directory.
+	// ArchiverCount is the number of archivers, which record to a directory, or to an S3 server in memory if that is to fail.
 	ArchiverCount int `yaml:"archivers"`
 	// EdgeArguments are further flags of each edge, such as --workers=1.
 	EdgeArguments []string `yaml:"edge_arguments"`

@@ -89,6 +89,11 @@ func (j *injection) damageDisks() error {
 			return err
 		}
 	}
+	if j.fault.Disk == scenario.DiskEmpty {
+		if err := forEachNode(filterRole(j.nodes, topology.RoleArchiver), func(node *launcher.Node) error { return clearDirectory(node.DataDirectory) }); err != nil {
+			return err
+		}
+	}
 	for _, node := range filterRole(j.nodes, topology.RoleOrigin) {
 		err := j.auditors[node.Name].DamageFiles(func() error {
 			switch j.fault.Disk {

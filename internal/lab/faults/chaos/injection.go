@@ -62,6 +62,10 @@ var actions = map[scenario.Action]func(*injection, context.Context) error{
 	scenario.ActionRotateKey:       (*injection).runAdminAction,
 	scenario.ActionPostCues:        (*injection).runAdminAction,
 	scenario.ActionRestore:         (*injection).restoreCluster,
+
+	scenario.ActionFailArchive:          (*injection).failArchive,
+	scenario.ActionHangArchive:          (*injection).failArchive,
+	scenario.ActionLoseArchiveResponses: (*injection).failArchive,
 }
 
 func (i *Injector) newInjection(fault scenario.Fault, random *rand.Rand, isOverlapping bool) *injection {

@@ -23,6 +23,7 @@ import (
 	"vaselka/internal/lab/check/minimalclient"
 	"vaselka/internal/lab/check/storeaudit"
 	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/faults/s3server"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/node/launcher"
 	"vaselka/internal/transport/wait"
@@ -45,9 +46,11 @@ const (
 type Testbed struct {
 	Cluster *launcher.Cluster
 	// Hosts has one entry per channel, in order of channel number. Each needs HostConfig.HasUplinkFaults.
-	Hosts    []*encoder.Host
-	Recorder *history.Recorder
-	Logger   *slog.Logger
+	Hosts []*encoder.Host
+	// ArchiveServer is nil unless NeedsArchiveServer.
+	ArchiveServer *s3server.Server
+	Recorder      *history.Recorder
+	Logger        *slog.Logger
 }
 
 // Injector prepares a cluster's nodes for a scenario's faults, and then injects them.
@@ -96,7 +99,7 @@ func (i *Injector) ConfigureNode(node *launcher.NodeConfig) {
 	if needsNetwork(i.scenario) && i.setupErr == nil {
 		i.setupErr = errors.Join(identifyNode(node, number), i.attachToLinks(node, number))
 	}
-	if needsDisks(i.scenario.Faults) && (node.Role == topology.RoleOrigin || node.Role == topology.RoleControl) && i.setupErr == nil {
+	if needsDisks(i.scenario.Faults) && (node.Role == topology.RoleOrigin || node.Role == topology.RoleControl || node.Role == topology.RoleArchiver) && i.setupErr == nil {
 		i.disks[node.Name], i.setupErr = createDisk(node.DataDirectory, i.scenario.Channels.Count+churnLaneCount)
 	}
 }

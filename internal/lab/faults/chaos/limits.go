@@ -43,6 +43,8 @@ func (j *injection) findLimitsInOneRegion() history.Limits {
 	switch {
 	case action == scenario.ActionDrain:
 		return history.Limits{PartInterval: crashPartInterval, ViewerInterval: edgeFailoverTime, IsLossless: true}
+	case action.IsArchiveFault(), len(j.nodes) > 0 && len(filterRole(j.nodes, topology.RoleArchiver)) == len(j.nodes) && (j.fault.During == "" || j.fault.During == scenario.ActionPostCues):
+		return history.Limits{PartInterval: crashPartInterval, IsLossless: true, IsStallFree: true}
 	case action == scenario.ActionShapeUplink:
 		return history.Limits{PartInterval: findLongestSilence(j.fault.Steps) + recoveryTime, Recovery: recoveryTime}
 	case !action.HasTargets(), j.fault.During != "" && j.fault.During != scenario.ActionPostCues && j.fault.During != scenario.ActionSellOut:
