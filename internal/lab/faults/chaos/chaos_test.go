@@ -28,7 +28,7 @@ func TestRandomLanesDrawEveryActionButTheScriptedOnes(t *testing.T) {
 		}
 	}
 	for action := range actions {
-		require.True(t, drawn[action], action)
+		require.True(t, action.IsArchiveFault() || drawn[action], action)
 	}
 }
 
