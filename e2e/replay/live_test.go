@@ -132,7 +132,8 @@ func TestClipsAndReplayFollowTheShowClosely(t *testing.T) {
 func TestStockPlayersFollowARecordingThatGrowsAndEnds(t *testing.T) {
 	t.Parallel()
 	s := startShow(t)
-	s.addCounter(13, "", 72)
+	s.addCounter(8, "", 72)
+	s.addGaps(2)
 	s.writeRecords()
 	harness.WaitForAnswer(t, s.formatURL("index.m3u8"), http.StatusOK, "")
 	var pages []browser.Page
@@ -140,14 +141,23 @@ func TestStockPlayersFollowARecordingThatGrowsAndEnds(t *testing.T) {
 		pages = append(pages, player.openPage(t, s.formatURL("")))
 		harness.WaitForScript(t, pages[len(pages)-1], "shown.length > 0")
 	}
-	s.addCounter(2, "", 72)
+	// The players wait at the end during an absence of the host, and again before the end of the show.
+	for _, page := range pages {
+		harness.WaitForScript(t, page, "shown.at(-1).index > 7.5 * 30")
+	}
+	time.Sleep(time.Second)
+	s.addCounter(4, "", 72)
 	s.addGaps(2)
 	s.writeRecords()
-	time.Sleep(5 * time.Second)
+	for _, page := range pages {
+		harness.WaitForScript(t, page, "shown.at(-1).index > 13.5 * 30")
+	}
 	s.writeEnd()
 	var expected []int
-	for index := range 15 * frameRate {
-		expected = append(expected, index)
+	for index := range 14 * frameRate {
+		if index < 8*frameRate || index >= 10*frameRate {
+			expected = append(expected, index)
+		}
 	}
 	for index, page := range pages {
 		t.Run(stockPlayers[index].name, func(t *testing.T) {

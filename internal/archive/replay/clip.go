@@ -287,11 +287,8 @@ func (c *clip) buildPiece(ctx context.Context, segment *archive.Segment, piece c
 	if data = slices.Concat(piece.gapChunks...); piece.extent.Size > 0 {
 		data, err = c.service.readSegment(ctx, c.recording.ID, segment, piece.source)
 	}
-	if err == nil {
-		data, err = piece.splice.AppendSegment(nil, piece.initSection, data)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && len(data) != piece.size {
-		err = fmt.Errorf("segment %d of recording %v has %d bytes in a clip, expected %d", segment.Number, c.recording.ID, len(data), piece.size)
-	}
-	return data, err
+	return piece.splice.RewriteSegment(data)
 }

@@ -77,7 +77,7 @@ func addParameterSets(segment *archive.Segment, initSection, data []byte) ([]byt
 		return nil, err
 	}
 	splice := fmp4.Splice{FirstSequenceNumber: fmp4.CalculateSequenceNumber(media.Position{Sequence: segment.Sequence}), ParameterSets: fmp4.ReadParameterSets(format)}
-	return splice.AppendSegment(nil, initSection, data)
+	return splice.RewriteSegment(data)
 }
 
 // buildGap returns a gray picture and silence. Some players request a gap in spite of its mark, and stop after an error.

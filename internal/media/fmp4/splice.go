@@ -13,11 +13,11 @@ import (
 
 // Splice describes how a segment joins a stream that has another origin of time, or another init section.
 type Splice struct {
-	// TimeOffset is added to every decode time. A negative sum becomes 0.
+	// TimeOffset is added to every decode time. A track of a fragment that would start before 0 starts there.
 	TimeOffset int64
 	// FirstSequenceNumber is that of the first fragment.
 	FirstSequenceNumber uint32
-	// ParameterSets is a result of ReadParameterSets or nil, and precedes the data of the first picture.
+	// ParameterSets is a result of ReadParameterSets or nil, and precedes the data of the first picture, which must be in the first fragment.
 	ParameterSets []byte
 }
 
@@ -59,30 +59,72 @@ func ReadFragments(initSection, segment []byte) (fragments []Fragment, _ error) 
 	}
 }
 
-// AppendSegment appends the spliced segment, which is longer than the original by the size of ParameterSets.
-func (s Splice) AppendSegment(output, initSection, segment []byte) ([]byte, error) {
-	fragments, err := ReadFragments(initSection, segment)
-	if err != nil {
-		return nil, err
-	}
-	output = slices.Grow(output, len(segment)+len(s.ParameterSets))
-	var chunks [][]byte
-	for index, fragment := range fragments {
-		fragment.SequenceNumber = s.FirstSequenceNumber + uint32(index)
-		if len(fragment.Video) > 0 && s.ParameterSets != nil {
-			fragment.Video[0].Data, s.ParameterSets = slices.Concat(s.ParameterSets, fragment.Video[0].Data), nil
-		}
-		for _, frames := range [][]media.Frame{fragment.Video, fragment.Audio} {
-			for index := range frames {
-				frames[index].DecodeTime = max(frames[index].DecodeTime+s.TimeOffset, 0)
+// RewriteSegment returns a spliced copy of segment, which is longer by the size of ParameterSets. It changes fields in place, so
+// the size does not depend on the release that wrote the segment.
+func (s Splice) RewriteSegment(segment []byte) ([]byte, error) {
+	root := newParser("segment", append(make([]byte, 0, len(segment)+len(s.ParameterSets)), segment...))
+	sequenceNumber, offset, growth, insertionOffset := s.FirstSequenceNumber, 0, len(s.ParameterSets), 0
+	for box := range root.listChildren() {
+		boxSize := boxHeaderSize + len(box.remaining)
+		switch box.boxType {
+		case "moof":
+			header := box.requireChild("mfhd")
+			header.readVersion()
+			header.rewriteField(4, func(int64) int64 { return int64(sequenceNumber) })
+			for track := range box.listChildren() {
+				if track.boxType == "traf" {
+					s.rewriteTrack(track, growth)
+				}
+			}
+			sequenceNumber++
+		case "mdat":
+			if binary.BigEndian.PutUint32(root.remaining[offset:], uint32(boxSize+growth)); growth > 0 {
+				insertionOffset, growth = offset+boxHeaderSize, 0
 			}
 		}
-		chunks, _ = fragment.AppendSlices(chunks[:0])
-		for _, chunk := range chunks {
-			output = append(output, chunk...)
-		}
+		offset += boxSize
 	}
-	return output, nil
+	if growth > 0 {
+		root.fail("there is no mdat box for the parameter sets")
+	}
+	if *root.err != nil {
+		return nil, *root.err
+	}
+	return slices.Insert(root.remaining, insertionOffset, s.ParameterSets...), nil
+}
+
+// rewriteTrack takes a traf box, whose fragment's media data gains growth bytes before the first picture.
+func (s Splice) rewriteTrack(track *parser, growth int) {
+	header, timing, run := track.requireChild("tfhd"), track.requireChild("tfdt"), track.requireChild("trun")
+	timeSize, _ := timing.readVersion()
+	timing.rewriteField(timeSize, func(time int64) int64 { return max(time+s.TimeOffset, 0) })
+	if growth == 0 {
+		return
+	}
+	addGrowth := func(size int64) int64 { return size + int64(growth) }
+	header.readVersion()
+	_, flags := run.readVersion()
+	if flags&runHasDataOffset == 0 || flags&runHasSize == 0 {
+		run.fail("flags are %#x, expected a data offset and the size of each sample", flags)
+	}
+	run.readUint(4) // sample_count
+	if header.readUint(4) != videoTrackID {
+		run.rewriteField(4, addGrowth)
+		return
+	}
+	run.readUint(4) // data_offset
+	run.readOptional(flags, runHasFirstSampleFlags, 0)
+	run.readOptional(flags, runHasDuration, 0)
+	run.rewriteField(4, addGrowth)
+}
+
+// rewriteField replaces the next big-endian integer of size bytes.
+func (p *parser) rewriteField(size int, convert func(int64) int64) {
+	var padded [8]byte
+	field := p.readBytes(size)
+	copy(padded[8-size:], field)
+	binary.BigEndian.PutUint64(padded[:], uint64(convert(int64(binary.BigEndian.Uint64(padded[:])))))
+	copy(field, padded[8-size:])
 }
 
 // Subsegment is a run of fragments at which a player can start.
