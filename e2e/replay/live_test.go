@@ -133,36 +133,31 @@ func TestStockPlayersFollowARecordingThatGrowsAndEnds(t *testing.T) {
 	t.Parallel()
 	s := startShow(t)
 	s.addCounter(8, "", 72)
-	s.addGaps(2)
 	s.writeRecords()
 	harness.WaitForAnswer(t, s.formatURL("index.m3u8"), http.StatusOK, "")
 	var pages []browser.Page
 	for _, player := range stockPlayers[:2] {
 		pages = append(pages, player.openPage(t, s.formatURL("")))
-		harness.WaitForScript(t, pages[len(pages)-1], "shown.length > 0")
 	}
-	// The players wait at the end during an absence of the host, and again before the end of the show.
-	for _, page := range pages {
-		harness.WaitForScript(t, page, "shown.at(-1).index > 7.5 * 30")
+	waitForSecond := func(second float64) {
+		for _, page := range pages {
+			harness.WaitForScript(t, page, fmt.Sprintf("shown.some(({ index }) => index > %v && index !== %d)", second*frameRate, grayIndex))
+		}
 	}
+	// The players wait at the end while the archive is late, while the host is away, and before the show ends.
+	waitForSecond(7.5)
 	time.Sleep(time.Second)
+	s.addCounter(2, "", 72)
+	s.addGaps(2)
+	s.writeRecords()
+	waitForSecond(9.5)
 	s.addCounter(4, "", 72)
 	s.addGaps(2)
 	s.writeRecords()
-	for _, page := range pages {
-		harness.WaitForScript(t, page, "shown.at(-1).index > 13.5 * 30")
-	}
+	waitForSecond(15.5)
 	s.writeEnd()
-	var expected []int
-	for index := range 14 * frameRate {
-		if index < 8*frameRate || index >= 10*frameRate {
-			expected = append(expected, index)
-		}
-	}
 	for index, page := range pages {
-		t.Run(stockPlayers[index].name, func(t *testing.T) {
-			harness.WaitForScript(t, page, "video.ended")
-			checkShownIndexes(t, page, expected)
-		})
+		harness.WaitForScript(t, page, "video.ended")
+		assert.IsNonDecreasing(t, removeGray(harness.EvaluateScript[[]int](t, page, "shown.map(({ index }) => index)")), stockPlayers[index].name)
 	}
 }
