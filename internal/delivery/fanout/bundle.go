@@ -58,8 +58,39 @@ type encodedMessage struct {
 	bufferSize int
 }
 
+func (m encodedMessage) getSize() (size int) {
+	for _, slice := range m.body {
+		size += len(slice)
+	}
+	return size
+}
+
 func (m encodedMessage) sendOn(conn *wire.Conn) {
 	_ = conn.SendShared(m.bufferSize, m.messageType, m.body...) // The receiving goroutine reports the error.
+}
+
+// maxFlushedSize is the size from which the encryption of a message for all children is worth several cores.
+const maxFlushedSize = 32 << 10
+
+// flushList holds the connections with queued messages. A step of the protocol fills it under the node's lock, and its
+// goroutine then writes them, which saves the wake-up of another thread.
+type flushList []*wire.Conn
+
+func (l *flushList) queue(conn *wire.Conn, sent encodedMessage) {
+	if sent.getSize() > maxFlushedSize {
+		sent.sendOn(conn)
+		return
+	}
+	_ = conn.QueueShared(sent.bufferSize, sent.messageType, sent.body...) // The receiving goroutine reports the error.
+	if len(*l) == 0 || (*l)[len(*l)-1] != conn {
+		*l = append(*l, conn)
+	}
+}
+
+func (l flushList) flush() {
+	for _, conn := range l {
+		conn.Flush()
+	}
 }
 
 func newBundle(first *wire.Conn) *bundle {
@@ -68,12 +99,12 @@ func newBundle(first *wire.Conn) *bundle {
 	return created
 }
 
-func (b *bundle) send(lane int, sent encodedMessage) {
+func (b *bundle) send(lane int, sent encodedMessage, unflushed *flushList) {
 	b.sendMutex.Lock()
 	defer b.sendMutex.Unlock()
 	if index := controlCopyCount + lane - 1; b.isFar && lane != controlLane {
 		if b.conns[index] != nil {
-			sent.sendOn(b.conns[index])
+			unflushed.queue(b.conns[index], sent)
 			if lane > selectLane(lowestRung, true) {
 				b.limiters[index].activate(b.conns[index])
 			}
@@ -85,7 +116,7 @@ func (b *bundle) send(lane int, sent encodedMessage) {
 	b.sentCount++
 	for _, conn := range b.conns[:controlCopyCount] {
 		if conn != nil {
-			sent.sendOn(conn)
+			unflushed.queue(conn, sent)
 		}
 	}
 }

@@ -38,7 +38,9 @@ func startBundle(t *testing.T) (sender *bundle, conns []*wire.Conn, startReading
 }
 
 func sendText(sender *bundle, lane int, text string) {
-	sender.send(lane, encodedMessage{messageType: typeRecord, body: [][]byte{[]byte(text)}})
+	var unflushed flushList
+	sender.send(lane, encodedMessage{messageType: typeRecord, body: [][]byte{[]byte(text)}}, &unflushed)
+	unflushed.flush()
 	synctest.Wait()
 }
 

@@ -18,7 +18,7 @@ const joinTimeout = 5 * time.Second
 // childLink is a parent's end of a link, or of a connection with isolated barriers. The parent does not need to pair those.
 type childLink struct {
 	connections *bundle
-	metrics     *metrics
+	node        *Node
 }
 
 func (l *childLink) send(sent message) {
@@ -26,14 +26,10 @@ func (l *childLink) send(sent message) {
 	if len(encoded.body) > 1 {
 		encoded.bufferSize = len(sent.records[0].Payload)
 	}
-	l.connections.send(sent.lane, encoded)
-	size := 0
-	for _, slice := range encoded.body {
-		size += len(slice)
-	}
-	l.metrics.sentBytes.Add(float64(size))
+	l.connections.send(sent.lane, encoded, &l.node.unflushed)
+	l.node.tree.metrics.sentBytes.Add(float64(encoded.getSize()))
 	if sent.messageType == typeRecord {
-		l.metrics.sentRecordCount.Inc()
+		l.node.tree.metrics.sentRecordCount.Inc()
 	}
 }
 
@@ -58,7 +54,7 @@ func (n *Node) RegisterServices(server *wire.Server) {
 }
 
 func (n *Node) serveChild(conn *wire.Conn) {
-	child := &childLink{connections: newBundle(conn), metrics: n.tree.metrics}
+	child := &childLink{connections: newBundle(conn), node: n}
 	handle := func(received wire.Message) error {
 		decoded, err := decodeMessage(received)
 		if err == nil {
@@ -87,7 +83,7 @@ func (n *Node) serveChild(conn *wire.Conn) {
 		n.farChildren.Delete(joined.bundleID)
 	}
 	if errors.Is(err, wire.ErrQueueOverflow) {
-		child.metrics.droppedChildCount.Inc()
+		n.tree.metrics.droppedChildCount.Inc()
 		n.config.Logger.Warn("dropped a slow child", "error", err)
 	}
 	n.update(func(tree *tree, _ time.Duration) { tree.handleChildFailure(child) })

@@ -113,7 +113,7 @@ func (l *parentLink) send(sent message) {
 		if sent.messageType == typeBarrierRequest {
 			l.closeBarrierConn()
 		}
-		l.connections.send(controlLane, encoded)
+		l.connections.send(controlLane, encoded, &l.node.unflushed)
 		return
 	}
 	if l.barrierConn == nil {
@@ -121,7 +121,7 @@ func (l *parentLink) send(sent message) {
 		l.barrierConn = conn
 		go func() { l.reportFailure(conn, conn.ReceiveAll(l.handleMessage)) }()
 	}
-	encoded.sendOn(l.barrierConn)
+	l.node.unflushed.queue(l.barrierConn, encoded)
 }
 
 func (l *parentLink) closeBarrierConn() {

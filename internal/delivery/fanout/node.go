@@ -51,8 +51,9 @@ type Node struct {
 	farChildren sync.Map
 	bbrWarning  sync.Once
 
-	mutex sync.Mutex
-	tree  tree
+	mutex     sync.Mutex
+	tree      tree
+	unflushed flushList
 	// timer is set while Run runs, and expires at timerAt.
 	timer                  *time.Timer
 	timerAt, lastAdvanceAt time.Duration
@@ -95,8 +96,11 @@ func newTree(config Config, random *rand.Rand, connect func(*parent) link) tree 
 	}
 }
 
-// update runs one step of the protocol, and sets the timer to the time at which the next is due.
-func (n *Node) update(step func(tree *tree, now time.Duration)) {
+// update runs one step of the protocol, and writes its messages.
+func (n *Node) update(step func(tree *tree, now time.Duration)) { n.runStep(step).flush() }
+
+// runStep also sets the timer to the time at which the next step is due.
+func (n *Node) runStep(step func(tree *tree, now time.Duration)) (unflushed flushList) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	now := time.Since(n.epoch)
@@ -105,6 +109,8 @@ func (n *Node) update(step func(tree *tree, now time.Duration)) {
 		n.timerAt = wakeAt
 		n.timer.Reset(wakeAt - time.Since(n.epoch))
 	}
+	unflushed, n.unflushed = n.unflushed, nil
+	return unflushed
 }
 
 func (n *Node) handleTimer() {

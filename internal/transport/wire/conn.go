@@ -131,9 +131,14 @@ func (c *Conn) SendShared(bufferSize int, messageType MessageType, slices ...[]b
 
 // Queue is Send, except that the message may wait for the next Flush. Many messages thus share one system call.
 func (c *Conn) Queue(messageType MessageType, slices ...[]byte) error {
+	return c.QueueShared(0, messageType, slices...)
+}
+
+// QueueShared is to Queue what SendShared is to Send.
+func (c *Conn) QueueShared(bufferSize int, messageType MessageType, slices ...[]byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.queueLocked(0, messageType, slices)
+	return c.queueLocked(bufferSize, messageType, slices)
 }
 
 func (c *Conn) queueLocked(bufferSize int, messageType MessageType, slices [][]byte) error {
