@@ -71,9 +71,6 @@ type ChannelStatus struct {
 // NewNode returns a node that is idle until Run is called.
 func NewNode(config Config) *Node {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	if wire.QUICMode != "" {
-		config.Dialer.DialSocket = wire.DialQUIC
-	}
 	node := &Node{config: config, epoch: time.Now().Add(-time.Minute)}
 	node.tree = newTree(config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), node.connect)
 	return node

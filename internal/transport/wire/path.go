@@ -26,9 +26,6 @@ func (c *Conn) MeasurePath() (path Path, err error) {
 		return err
 	})
 	if errors.Is(err, errors.ErrUnsupported) {
-		if socket, isQUIC := c.transport.getSocket().(quicSocket); isQUIC {
-			return Path{IsIdle: true, MinRoundTrip: socket.conn.ConnectionStats().MinRTT}, nil
-		}
 		return Path{IsIdle: true}, nil
 	}
 	return path, err

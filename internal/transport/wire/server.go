@@ -74,9 +74,6 @@ func (s *Server) ListServices() []string { return slices.Sorted(maps.Keys(s.serv
 // Serve accepts connections until ctx ends or the listener is closed. It then closes the listener and every
 // connection, and returns when all handlers have returned.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	if QUICMode != "" {
-		go s.serveQUIC(ctx, listener.Addr().String())
-	}
 	AcceptSockets(ctx, listener, s.logger, s.serveSocket)
 }
 
