@@ -6,13 +6,13 @@ import (
 )
 
 type metrics struct {
-	channelCount        prometheus.Gauge
-	parentChangeCount   prometheus.Counter
-	receivedRecordCount prometheus.Counter
-	receivedBytes       prometheus.Counter
-	sentRecordCount     prometheus.Counter
-	sentBytes           prometheus.Counter
-	droppedChildCount   prometheus.Counter
+	channelCount, shedChannelCount prometheus.Gauge
+	parentChangeCount              prometheus.Counter
+	receivedRecordCount            prometheus.Counter
+	receivedBytes                  prometheus.Counter
+	sentRecordCount                prometheus.Counter
+	sentBytes                      prometheus.Counter
+	droppedChildCount              prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -23,6 +23,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		channelCount: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "vaselka_fanout_channels", Help: "Channels that this node carries or asks about.",
+		}),
+		shedChannelCount: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "vaselka_fanout_shed_channels", Help: "Channels with a rung that this node's far link to its parent cannot carry in time.",
 		}),
 		parentChangeCount:   newCounter("parent_changes_total", "Choices of a parent for a channel, the first included."),
 		receivedRecordCount: newCounter("received_records_total", "Records received from parents."),

@@ -201,7 +201,11 @@ func (t *tree) advance(now time.Duration) {
 		t.refreshParents(now)
 		t.connectStandbyParents(now)
 		channels, t.windowCount, t.absentCount = t.channelList, 0, 0
+		shedCount := 0
 		for _, state := range channels {
+			if state.shedding.rungs != 0 {
+				shedCount++
+			}
 			if len(state.window) > 0 {
 				t.windowCount++
 				t.recordListing(now, state)
@@ -209,6 +213,7 @@ func (t *tree) advance(now time.Duration) {
 				t.absentCount++
 			}
 		}
+		t.metrics.shedChannelCount.Set(float64(shedCount))
 	}
 	if !t.isRoot() && len(channels) > 0 {
 		t.sendBarriers(now, channels, isPeriodic)
