@@ -44,7 +44,7 @@ type fetch struct {
 // selectLiveRungs returns the rungs that the parent should push. A relay takes all from a near parent, so that an edge gets any
 // rung in one round trip, and from a remote one those that its children take.
 func (t *tree) selectLiveRungs(now time.Duration, state *channel) media.RungSet {
-	rungs := media.AllRungs
+	rungs := media.AllRungs &^ state.unselectedRungs
 	if source := state.route.subscribedTo; t.self.Role == topology.RoleEdge {
 		rungs = state.selectLeasedRungs(now)
 	} else if source != nil && t.isRemote(source) && len(state.watchers) == 0 {
@@ -72,6 +72,11 @@ func (t *tree) updateLiveRungs(now time.Duration, state *channel) {
 	if state.liveRungs = rungs; isChanged && state.route.subscribedTo != nil {
 		state.route.subscribedTo.sendFetch(state, payloadID{})
 	}
+}
+
+func (t *tree) selectRungs(now time.Duration, state *channel, rungs media.RungSet) {
+	state.unselectedRungs = ^rungs
+	t.updateLiveRungs(now, state)
 }
 
 // requestRungs renews the leases of rungs, and fetches what the window lacks of them shortly after start.

@@ -128,3 +128,18 @@ func requirePartsMatchLog(s *simulator, window Window) {
 		}
 	}
 }
+
+func TestArchiverReceivesOnlyItsSelectedRungsAndIsNoAudience(t *testing.T) {
+	s := newSimulator(t, 1, 0, map[topology.Role]int{topology.RoleOrigin: 3})
+	s.startNode(topology.Node{Name: "archiver", Role: topology.RoleArchiver}, 0)
+	archiver := s.nodes["archiver"]
+	state := archiver.watchChannel()
+	s.runFor(time.Second)
+	require.True(t, state.window.Last().HasPayload())
+	for _, rungs := range []media.RungSet{upperRung, 0} {
+		archiver.tree.selectRungs(s.now, state, rungs)
+		s.runFor(time.Second)
+		require.Equal(t, (lowestRung|upperRung)&^rungs, state.window.Last().MissingRungs())
+		require.Zero(t, s.writer.tree.sumDemand(s.now, s.writer.channel()))
+	}
+}

@@ -166,13 +166,28 @@ func (n *Node) Watch(name string, onChange func(View)) (cancel func()) {
 	}
 }
 
-func (n *Node) buildView(state *channel) View {
-	view := View{ChannelID: state.id, IsAbsent: state.isAbsent, IsSuspended: state.isSuspended, ViewerCount: &state.audience.ownCount, requestRungs: func(rungs media.RungSet, start media.Position) {
-		n.update(func(tree *tree, now time.Duration) { tree.requestRungs(now, state, rungs, start) })
-	}}
-	view.FetchPayload = func(rungs media.RungSet, position media.Position) {
-		n.update(func(*tree, time.Duration) { state.fetchPayload(rungs, position) })
+// bindView returns the fields of a channel's views that never change.
+func (n *Node) bindView(state *channel) View {
+	return View{
+		ViewerCount: &state.audience.ownCount,
+		requestRungs: func(rungs media.RungSet, start media.Position) {
+			n.update(func(tree *tree, now time.Duration) { tree.requestRungs(now, state, rungs, start) })
+		},
+		FetchPayload: func(rungs media.RungSet, position media.Position) {
+			n.update(func(*tree, time.Duration) { state.fetchPayload(rungs, position) })
+		},
+		SelectRungs: func(rungs media.RungSet) {
+			n.update(func(tree *tree, now time.Duration) { tree.selectRungs(now, state, rungs) })
+		},
 	}
+}
+
+func (n *Node) buildView(state *channel) View {
+	if state.boundView == nil {
+		state.boundView = new(n.bindView(state))
+	}
+	view := *state.boundView
+	view.ChannelID, view.IsAbsent, view.IsSuspended = state.id, state.isAbsent, state.isSuspended
 	view.UpstreamDelay = state.upstream.getEstimate()
 	view.RequiresToken, view.IsDeleted = state.requiresToken, state.isDeleted
 	view.ShedRungs = state.getShedRungs()

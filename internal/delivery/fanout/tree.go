@@ -86,7 +86,9 @@ type channel struct {
 	windowEnd   media.Position
 	windowEndAt time.Duration
 
-	watchers      []*watcher
+	watchers []*watcher
+	// boundView is Node's cache.
+	boundView     *View
 	subscriptions []*subscription
 	// refusalCount is the number of subscriptions refused since firstRefusalAt.
 	refusalCount   int
@@ -105,6 +107,8 @@ type channel struct {
 	// rungLeases holds the time until which each rung is watched, and liveRungs the rungs that the parent pushes.
 	rungLeases [media.MaxRungCount]time.Duration
 	liveRungs  media.RungSet
+	// unselectedRungs is set by View.SelectRungs.
+	unselectedRungs media.RungSet
 	// lastPlayed is the newest position whose payload an edge has dropped for its age.
 	lastPlayed media.Position
 	fetches    []fetch
