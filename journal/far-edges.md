@@ -1,0 +1,84 @@
+# Far edges
+
+## Problem
+
+With emulated links, an edge 80 to 250 ms from its parent, with 0.5% loss and CUBIC, refused 93 to 98% of blocking requests. One viewer of
+1080p stopped 240p for everyone. A channel's first viewer got a 503 at 250 ms, and at 350 ms the edge changed parent ten times in 45 s.
+
+Four causes are independent of each other:
+
+- CUBIC carries about 1.2 × segment size / (round trip × √loss), which is 0.8 Mbit/s at 250 ms and 0.5%.
+- All rungs and their headers shared one ordered stream.
+- A blocking request is held for 400 ms, and a part takes 200 ms of that. Any retransmission on a path of over 200 ms is therefore a 503.
+  A 240p record has six packets, so even the lowest rung alone, with unlimited throughput, would lose 3% of its requests (calculated).
+- A barrier of 350 ms, sent every 200 ms, is up to 550 ms old. The parent was suspect at 400 ms.
+
+## Transport
+
+All options use the same protocol: headers and barriers twice, and one stream per rung. One client follows 240p, 480p and 1080p for 60 s, which is
+6.9 Mbit/s. The loss is 0.5% each way. A cell is the rate received in Mbit/s, and what played. One run each.
+
+| Transport | 80 ms | 170 ms | 250 ms |
+|---|---|---|---|
+| QUIC streams on one connection (quic-go 0.66) | 3.1; 240p, most of 480p | 1.8; 240p | 1.1; 240p with a p95 wait of 3.9 s |
+| One QUIC connection per stream | 4.8; 240p and 480p | 3.3; 240p, two thirds of 480p | 2.5; the same |
+| TCP connections with CUBIC | | | 1.9; 240p |
+| **TCP connections with BBR** (chosen) | 6.9; all | 6.9; all | 6.9; all |
+
+quic-go has only a loss-based congestion control, and no interface to replace it. Its streams share one window, so the lowest rung suffers from
+the others although no stream blocks another. Under 1% of blocking requests failed with every option: that gain is from the protocol.
+The QUIC version is the commit "Try QUIC streams for the lanes of far links".
+
+BBR is set on a socket after it has connected, since a route's algorithm replaces an earlier choice. Any user may select it once the module is loaded.
+
+## Two copies of headers and barriers
+
+A playlist needs only headers, so they are sent apart from the payloads, on two connections with an implicit sequence number. The receiver takes
+each from the copy that has it first. The tree still sees one ordered stream, so its protocol did not change. A request now fails only if both copies
+stall together. UDP with repeated datagrams would do better still, but needs another port and its own encryption. It was not built.
+
+Pushed headers omit an unchanged ladder and init sections, and a subscription's headers are compressed, so that a window fits TCP's initial
+congestion window. Neither was measured by itself on a far link.
+
+## A bottleneck
+
+Separate connections isolate rungs from each other's loss, but not from a shared queue. The link has 0.3% loss, 150 ms and 4 Mbit/s, or 0.5%,
+250 ms and 2 Mbit/s, with a queue of 200 ms, and one client requests 1080p throughout. A cell is the share of refused blocking requests, and the changes of parent.
+
+| Change, cumulative | 4 Mbit/s | 2 Mbit/s |
+|---|---|---|
+| The child sheds a rung that is 1.5 s and two round trips late | 16%, 10 | |
+| The parent limits a lane's pacing rate when its round trip grows, judged at each payload | 1.3%, 0 | 11%, 4 |
+| **Judged every 50 ms while the lane has data, and raised only as far as the path has delivered** (chosen) | 0%, 0 | 0.3%, 0 |
+
+The second version failed because a shed rung sends no payloads, so nothing slowed its backlog, and because single fetches raised the limit without testing it.
+Shedding is per channel, so that a relay's slow channel does not take a rung from its other channels.
+
+## The first viewer
+
+A cold start took a TCP and a TLS handshake, a probe, a subscription, and four round trips of slow start for the headers. Standby links remove the
+first two, and a subscription that travels with the probe removes the fourth: 0.32 s at 250 ms, where 219071b needed 3.1 s. The window stays hidden until a barrier has
+passed, because only that says whose records they are.
+
+Whether a link is far is taken from the kernel's round-trip time at the handshake. A time measured in the process would grow in an overload, and six more
+handshakes per link would then add to it. Timeouts follow the barriers' own round trip, which includes a relay's link.
+
+## The player stayed at 300 kbit/s
+
+That was left unexplained in [player-upstream-delay.md](player-upstream-delay.md). `vaselka play` on an unshaped link behind an edge at 350 ms, one run of 40 to 50 s each:
+
+| Change, cumulative | Estimated link | Usual rung |
+|---|--:|--:|
+| None | 1 to 7 Mbit/s | 300 to 700 kbit/s |
+| A wait for the first byte of up to four upstream delays is not the link's | 270 Mbit/s | 1,400 |
+| That wait counts as server delay in the selector | | 1,400 |
+| **The join's correction uses the least measured transit time** | | 5,000, from 8 s on |
+
+The third change was a wrong guess for this symptom, and was kept because it is the same wait. The last was found by printing each playlist's lag, which was
+a constant 53 and then 105 ms on an idle link. The first part took over 650 ms, so the player opened another connection. A new connection attributes its first lag
+to the link. During a join the player removes that supposed queue from arrival times, which moved its live clock earlier by as much, and so confirmed the queue for good.
+
+## A latent wrong answer
+
+New timings made one seed of `TestEdgesDiscardAWindowThatIsAheadOfTheLog` fail. After a restore of etcd, an edge discarded its window, and received it again from a relay
+that had not noticed yet. A barrier of the new log then confirmed the union. A barrier now counts only if its record is in the timeline of the window's last.
