@@ -34,20 +34,8 @@ played meanwhile, and the cause is unknown. My first suspect, the infinite durat
 **`MediaSource.duration` is set to infinity.** Safari is reported to pause at an underrun otherwise. No Apple device was available, so the test
 shows only that it is set before the first append.
 
-## Open: a silent change of address
+## A silent change of address
 
-After two such changes within 20 s, the sockets to both edges are dead, and Chromium reuses them until its HTTP/2 ping times out
-([HANG-17](bugs/hang-17-player-stays-in-backoff.md) has the same cause). These are the ways to another socket that were tried in Chromium:
-
-| Request | Sockets to the edge afterwards |
-|---|--:|
-| The page's `fetch` | 1 |
-| That of a `credentialless` iframe's initial document | 1 |
-| That of a `credentialless` iframe with `srcdoc` | 2 |
-| That of a second such iframe | 2 |
-| `credentials: "include"`, which needs the edge to echo each origin | 3 |
-
-Each adds one socket per edge, so a further change freezes the page again. The iframe is specific to Chromium, and enters an embedder's document.
-Neither was built. Only a transport whose connections the page owns, such as a WebSocket, removes the cause.
+The page froze for 18 s after two such changes. [A second socket per edge](browser-sockets.md) has ended that.
 
 **Tests.** `TestHostPageGuessesNoState` in `e2e/host`, `TestWatchPageOnAPhone` in `e2e/watch`, and `web/test/publisher.test.ts`.

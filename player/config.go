@@ -29,6 +29,8 @@ type Config struct {
 	// HasConnectionPool is for a driver that cannot observe handshakes, as in a browser, and so calls HandleConnected
 	// at once. Only a response then shows that a server is reachable.
 	HasConnectionPool bool
+	// SocketsPerServer is the number of connections to one server to which that pool gives separate sockets. The default is 1.
+	SocketsPerServer int
 }
 
 func (c *Config) validate() error {

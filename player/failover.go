@@ -2,7 +2,6 @@ package player
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
@@ -154,13 +153,19 @@ func (s *session) startAttempt(now time.Duration) {
 	}
 }
 
-// isDuplicate reports whether a pool would give an attempt the socket on which a request is already waiting. Its success
+// isDuplicate reports whether a pool would give an attempt a socket on which a request is already waiting. Its success
 // would cancel media that is arriving on that socket. Without a backup, or offline, only a new request can find a new socket.
 func (s *session) isDuplicate(now time.Duration, edgeIndex int) bool {
 	if !s.config.HasConnectionPool || s.playlist == nil || len(s.multivariant.Rungs[0].Sources) == 1 || s.isOffline(now) {
 		return false
 	}
-	return slices.ContainsFunc(s.connections.slots[:], func(slot connection) bool { return slot.id != 0 && slot.edgeIndex == edgeIndex })
+	usedSocketCount := 0
+	for slot := range s.connections.all {
+		if slot.edgeIndex == edgeIndex {
+			usedSocketCount++
+		}
+	}
+	return usedSocketCount >= max(1, s.config.SocketsPerServer)
 }
 
 // isDelayedBackup reports whether a new connection to edgeIndex must wait for backupDelay.

@@ -1,10 +1,12 @@
 package player
 
 import (
+	"net/url"
 	"slices"
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
 )
 
 // detectLadderChange precedes the adoption of playlist. A change may also have left the window during an outage.
@@ -42,6 +44,10 @@ func (s *session) finishLadderRefresh(now, requestTime time.Duration) {
 }
 
 func (s *session) adoptMultivariant(now time.Duration, slot *connection, multivariant *Multivariant) {
+	if slot.edgeIndex == routerIndex && s.playlist != nil && isOtherStream(s.multivariant, multivariant) {
+		s.restart(now)
+		return
+	}
 	s.adoptLadder(multivariant.Rungs)
 	if slot.edgeIndex != routerIndex {
 		s.multivariant = multivariant.replaceEdges(s.multivariant.Rungs[0].Sources)
@@ -69,6 +75,26 @@ func (s *session) adoptMultivariant(now time.Duration, slot *connection, multiva
 	if active := s.findActive(); active == nil || active.edgeIndex != 0 || !s.isStale(now) {
 		s.connect(now, 0)
 	}
+}
+
+// isOtherStream reports whether both playlists name a stream, and not the same one.
+func isOtherStream(a, b *Multivariant) bool {
+	findStream := func(m *Multivariant) string {
+		query, _ := url.ParseQuery(m.Rungs[0].Sources[0].Query) // A malformed parameter is absent.
+		return query.Get(hls.StreamParameter)
+	}
+	first, second := findStream(a), findStream(b)
+	return first != second && first != "" && second != ""
+}
+
+// restart joins the channel again. Another stream may have lower numbers, which the session would take for a stale edge's.
+// The browser's player does the same outside its core, where it also replaces the media source.
+func (s *session) restart(now time.Duration) {
+	s.stop(now)
+	next := s.newSession(s.source)
+	next.strategy, next.stallCount = s.strategy, s.stallCount
+	*s = next
+	s.start(now)
 }
 
 // adoptLadder precedes the replacement of s.multivariant. Unless every rung keeps its index, it withdraws the media

@@ -1,6 +1,7 @@
 package player_test
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -194,6 +195,7 @@ func (s *session) serve(request *heldRequest) bool {
 func (s *session) serveMultivariant(request *heldRequest) {
 	directory := request.Source.Directory
 	text := hls.BuildMultivariantPlaylist(s.channel.last().Ladder, formatDirectory(s.edges[0], directory), formatDirectory(s.edges[1], directory)).Render()
+	text = bytes.ReplaceAll(text, []byte(".m3u8"), []byte(".m3u8"+s.streamQuery))
 	s.respond(request, 400, true, func() { s.handlePlaylist(request.Request, text) })
 }
 

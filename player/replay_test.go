@@ -43,12 +43,13 @@ func recordSession(t *testing.T, seed uint64) *eventLog {
 	random := rand.New(rand.NewPCG(seed, 0))
 	draw := func(_ string, count int) int { return random.IntN(count) }
 	config := player.Config{
-		URL: routerURL, Seed: seed, HasConnectionPool: true,
+		URL: routerURL, Seed: seed, HasConnectionPool: true, SocketsPerServer: 1 + int(seed%2),
 		DisplayDelay: drawValue(draw, "display delay", 0, 120*time.Millisecond),
 		ResumeBuffer: drawValue(draw, "resume buffer", 0, 260*time.Millisecond),
 	}
 	log := &eventLog{Settings: map[string]float64{
 		"displayDelayMs": convertToMilliseconds(config.DisplayDelay), "resumeBufferMs": convertToMilliseconds(config.ResumeBuffer),
+		"socketsPerServer": float64(config.SocketsPerServer),
 	}}
 	playerRandom := rand.New(rand.NewPCG(seed, ^seed))
 	for range randomValueCount {

@@ -122,7 +122,7 @@ func (p *Player) getStepDeadline() time.Duration {
 // maintainRoute runs at every event.
 func (p *Player) maintainRoute(now time.Duration) {
 	r := &p.route
-	if !r.isAwaited && (r.source == nil || now >= r.expiryTime) && p.mayPrefetch() && p.current.state == StatePlaying {
+	if !r.isAwaited && (r.source == nil || now >= r.expiryTime) && p.mayPrefetch() && p.current.playlist != nil {
 		p.clearRoute()
 		p.recordEdges()
 		p.startRoute(now, p.nextSource, true)

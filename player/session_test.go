@@ -51,10 +51,12 @@ type session struct {
 	cdn               cdnState
 	// isWatchedOnEdges makes every edge have viewers of every channel.
 	isWatchedOnEdges bool
-	faults           map[string]serverFault
-	connections      map[player.ConnectionID]*testConnection
-	outstanding      map[player.RequestID]player.Request
-	held             []*heldRequest
+	// streamQuery follows each URL of a multivariant playlist.
+	streamQuery string
+	faults      map[string]serverFault
+	connections map[player.ConnectionID]*testConnection
+	outstanding map[player.RequestID]player.Request
+	held        []*heldRequest
 
 	requests []player.Request
 	received map[receivedPart]bool

@@ -28,3 +28,23 @@ func TestEndedStreamSendsThePlayerToTheRouterAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestPlayerFollowsARecoveryToLowerSequenceNumbers(t *testing.T) {
+	s := newSession(t, "")
+	s.streamQuery = "?stream=1"
+	s.runFor(5 * time.Second)
+	for _, server := range []string{primary, backup, router} {
+		s.setFault(server, faultKilled)
+	}
+	s.runFor(5 * time.Second)
+	s.channel, s.streamQuery = newChannel(), "?stream=2"
+	s.channel.next.Timeline, s.channel.next.Sequence = 2, 10
+	s.intervals = nil
+	s.runFor(3 * time.Second)
+	s.clearFaults()
+	s.setFault(primary, faultEndedStream)
+	s.runFor(time.Second)
+	s.clearFaults()
+	s.runFor(deadline)
+	s.requireReach(5*time.Second, 0)
+}

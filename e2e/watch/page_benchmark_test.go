@@ -60,8 +60,8 @@ func runNetworkCommand(b testing.TB, name string, arguments ...string) {
 	require.NoError(b, err, "%s", output)
 }
 
-// measureRecoveries plays for interval before each outage.
-func measureRecoveries(b testing.TB, page browser.Page, interval time.Duration, outagesSeconds ...int) (seconds []float64) {
+// startWatching opens a channel of a new cluster, and returns the ports of its routers and edges.
+func startWatching(b testing.TB, page browser.Page) (ports []string) {
 	cluster := harness.StartCluster(b, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
 	host, err := demo.NewHost(b.Context(), cluster, "shop", 0)
 	require.NoError(b, err)
@@ -70,10 +70,15 @@ func measureRecoveries(b testing.TB, page browser.Page, interval time.Duration, 
 	b.Cleanup(task.Wait)
 	require.NoError(b, page.Navigate(b.Context(), cluster.PlaybackTLSURL+"/watch/shop"))
 	require.NoError(b, page.Evaluate(b.Context(), `playback.setMaxBitrate(1e6), video.style.width = video.style.height = "200px"`, nil))
-	var ports []string
 	for _, node := range slices.Concat(cluster.ListNodes(topology.RoleRouter), cluster.ListNodes(topology.RoleEdge)) {
 		ports = append(ports, node.TLSURL[strings.LastIndex(node.TLSURL, ":")+1:])
 	}
+	return ports
+}
+
+// measureRecoveries plays for interval before each outage.
+func measureRecoveries(b testing.TB, page browser.Page, interval time.Duration, outagesSeconds ...int) (seconds []float64) {
+	ports := startWatching(b, page)
 	for _, outageSeconds := range outagesSeconds {
 		time.Sleep(interval)
 		runNetworkCommand(b, "nft", fmt.Sprintf(`table ip outage { chain input { type filter hook input priority 0;

@@ -19,22 +19,22 @@ import (
 )
 
 // faultyFetchScript lets a test hold or refuse the responses whose URLs match a pattern, and replace a playlist's text.
-// It records each request, and each text of the list of deals.
+// It records each request, and each text of the list of deals. It also runs in the frame that gives the player a second socket.
 const faultyFetchScript = `{
-	Object.assign(globalThis, { heldPattern: null, refusedPattern: null, refusalStatus: 503, replacement: null, requestURLs: [], dealTexts: [] });
+	if (window === top) Object.assign(globalThis, { heldPattern: null, refusedPattern: null, refusalStatus: 503, replacement: null, requestURLs: [], dealTexts: [] });
 	const { fetch: fetchDirectly } = globalThis, { text } = Response.prototype;
 	globalThis.fetch = async (url, options) => {
-		requestURLs.push(decodeURIComponent(url));
+		top.requestURLs.push(decodeURIComponent(url));
 		const response = await fetchDirectly(url, options);
-		while (heldPattern?.test(url) && !options.signal.aborted) await new Promise((resolve) => setTimeout(resolve, 10));
+		while (top.heldPattern?.test(url) && !options.signal.aborted) await new Promise((resolve) => setTimeout(resolve, 10));
 		options.signal.throwIfAborted();
-		const headers = { "Vaselka-Reason": refusalStatus === 404 ? "no-such-channel" : "not-ready" };
-		return refusedPattern?.test(url) ? new Response("", { status: refusalStatus, headers }) : response;
+		const headers = { "Vaselka-Reason": top.refusalStatus === 404 ? "no-such-channel" : "not-ready" };
+		return top.refusedPattern?.test(url) ? new Response("", { status: top.refusalStatus, headers }) : response;
 	};
 	Response.prototype.text = async function () {
 		const body = await text.call(this);
-		setTimeout(() => dealTexts.push(JSON.stringify(playback.getCues().filter((cue) => !cue.isSoldOut))));
-		return replacement ? body.replaceAll(...replacement) : body;
+		setTimeout(() => top.dealTexts.push(JSON.stringify(top.playback.getCues().filter((cue) => !cue.isSoldOut))));
+		return top.replacement ? body.replaceAll(...top.replacement) : body;
 	};
 }`
 

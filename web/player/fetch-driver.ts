@@ -3,9 +3,7 @@
 import type { Core, CoreRequest, DecodedPart, Driver, Rung } from "./core/index.js";
 import type { MediaBuffer } from "./media-buffer.js";
 import type { PlaybackObserver } from "./playback.js";
-
-/** A cached answer would pass for a fast link. */
-export const requestOptions: RequestInit = { cache: "no-store", referrerPolicy: "no-referrer" };
+import { requestOptions, type Socket, type SocketPool } from "./socket-pool.js";
 
 export class FetchDriver implements Driver {
   /** It must be set before the core's first action. */
@@ -13,30 +11,35 @@ export class FetchDriver implements Driver {
 
   #buffer;
   #observer;
-  #transfers = new Map<number, { connection: number; controller: AbortController }>();
+  #pool;
+  #sockets = new Map<number, Socket>();
+  #transfers = new Map<number, { connection: number; url: string; controller: AbortController }>();
   /** Received media that the core has neither accepted nor discarded. */
   #bodies = new Map<number, Uint8Array<ArrayBuffer>>();
 
-  constructor(buffer: MediaBuffer, observer: PlaybackObserver) {
+  constructor(buffer: MediaBuffer, observer: PlaybackObserver, pool: SocketPool) {
+    this.#pool = pool;
     this.#buffer = buffer;
     this.#observer = observer;
   }
 
-  /** The browser owns the connections, so one of the core's is only a group of requests. */
-  openConnection(connection: number): void {
+  /** The browser owns the connections, so one of the core's is only a group of requests on a socket. */
+  openConnection(connection: number, server: string): void {
+    this.#sockets.set(connection, this.#pool.takeSocket(server));
     queueMicrotask(() => this.core.handleConnected(connection));
   }
 
   closeConnection(connection: number): void {
-    for (const [request, transfer] of this.#transfers) {
-      if (transfer.connection === connection) this.cancelRequest(request);
-    }
+    const transfers = [...this.#transfers].filter(([, transfer]) => transfer.connection === connection);
+    for (const [request] of transfers) this.cancelRequest(request);
+    this.#sockets.get(connection)?.release(transfers[0]?.[1].url);
+    this.#sockets.delete(connection);
   }
 
   sendRequest(request: CoreRequest): void {
-    const [{ id, connection }, controller] = [request, new AbortController()];
-    this.#transfers.set(id, { connection, controller });
-    this.#receiveResponse(request, controller.signal).catch(() => {
+    const [{ id, connection, url }, controller] = [request, new AbortController()];
+    this.#transfers.set(id, { connection, url, controller });
+    this.#receiveResponse(request, this.#sockets.get(connection)!, controller.signal).catch(() => {
       if (controller.signal.aborted) return;
       this.closeConnection(connection);
       this.core.handleDisconnected(connection);
@@ -63,10 +66,11 @@ export class FetchDriver implements Driver {
     return body;
   }
 
-  async #receiveResponse({ id, kind, url, isPrefetch }: CoreRequest, signal: AbortSignal): Promise<void> {
+  async #receiveResponse({ id, kind, url, isPrefetch }: CoreRequest, socket: Socket, signal: AbortSignal): Promise<void> {
     const isMedia = kind === "init" || kind === "part";
-    const response = await (isMedia ? fetch(url, { ...requestOptions, signal }) : this.#observer.fetchPlaylist(url, signal, isPrefetch));
+    const response = await (isMedia ? socket.fetch(url, { ...requestOptions, signal }) : this.#observer.fetchPlaylist(url, signal, isPrefetch, socket.fetch));
     signal.throwIfAborted();
+    socket.recordReceipt();
     const reportHeader = () => this.core.handleResponse(id, response.status, response.headers);
     if (response.status !== 200) {
       this.#transfers.delete(id);

@@ -5,7 +5,7 @@ import { readTrackLayout } from "./boxes.js";
 import { parseMultivariant, parseShowState, parseUpstreamDelay, type SegmentStart, type ShowState } from "./core/index.js";
 import { millisecond } from "./core/time.js";
 import { deadlineMs } from "./cues.js";
-import { requestOptions } from "./fetch-driver.js";
+import { requestOptions } from "./socket-pool.js";
 import type { Playback, PlaybackObserver, PlaybackStatus } from "./playback.js";
 
 const pollIntervalMs = 500;

@@ -1,6 +1,7 @@
 // What the Player needs of either way to play: through Media Source Extensions, or with the browser's own HLS client.
 
 import type { CoreStatus, Rung } from "./core/index.js";
+import type { Fetch } from "./socket-pool.js";
 
 export interface PlaybackStatus extends Pick<CoreStatus, "cues" | "isHostAway" | "isPlaylistCurrent" | "liveDate" | "server" | "sourceDelayMs"> {
   hasEnded: boolean;
@@ -33,7 +34,7 @@ export interface Playback {
 
 /** The Player's side, which reports to the servers and reads the show's state from their refusals. */
 export interface PlaybackObserver {
-  fetchPlaylist(url: string, signal: AbortSignal, isPrefetch?: boolean): Promise<Response>;
+  fetchPlaylist(url: string, signal: AbortSignal, isPrefetch?: boolean, sendRequest?: Fetch): Promise<Response>;
   /** Reports that an edge has delivered media bytes of the channel that is playing. */
   handleDelivery(): void;
 }

@@ -7,6 +7,7 @@ import type * as ReplayModule from "./replay/index.js";
 import type { RecordingSource } from "./replay/recording.js";
 import type { RecordingSummary, Replay } from "./replay/replay.js";
 import { Reporter } from "./reporter.js";
+import type { Fetch } from "./socket-pool.js";
 import { SourcePlayback } from "./source-playback.js";
 import { MediaSourceClass } from "./source-writer.js";
 import type { State, Status } from "./status.js";
@@ -218,9 +219,9 @@ export class PlayerBase extends EventTarget {
   }
 
   /** A prefetch is no viewing: it has no report, and its refusal changes no state. */
-  #fetchPlaylist = async (url: string, signal: AbortSignal, isPrefetch = false): Promise<Response> => {
+  #fetchPlaylist = async (url: string, signal: AbortSignal, isPrefetch = false, sendRequest?: Fetch): Promise<Response> => {
     const isRouter = url.split("?")[0] === this.#url.split("?")[0];
-    const response = await this.#reporter.fetchPlaylist(url, signal, isPrefetch, isRouter);
+    const response = await this.#reporter.fetchPlaylist(url, signal, isPrefetch, isRouter, sendRequest);
     if (response.status === 200 && !isPrefetch) this.#hasBroadcast = true;
     if (!isPrefetch && !signal.aborted) this.#followStream(new URL(url).searchParams.get("stream"));
     if (isPrefetch || !(response.status === 403 || (response.status === 404 && isRouter))) return response;

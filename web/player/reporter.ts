@@ -2,7 +2,7 @@
 
 import { deadlineMs } from "./cues.js";
 import { isCDNPath } from "./core/pathway.js";
-import { requestOptions } from "./fetch-driver.js";
+import { type Fetch, requestOptions } from "./socket-pool.js";
 import type { Status } from "./status.js";
 
 const reportIntervalMs = 1000;
@@ -62,18 +62,18 @@ export class Reporter {
    * A request without an answer may still have arrived, so its times are never sent again. They go only to the server that
    * answered last, unless a request has followed, and so an outage is reported once, when it is over.
    */
-  async fetchPlaylist(url: string, signal: AbortSignal, isPrefetch: boolean, isRouter: boolean): Promise<Response> {
+  async fetchPlaylist(url: string, signal: AbortSignal, isPrefetch: boolean, isRouter: boolean, sendRequest: Fetch = fetch): Promise<Response> {
     const [{ origin }, options] = [new URL(url), { ...requestOptions, signal }];
     if (isCDNPath(url)) {
       // Any other request must equal those of the other viewers. The edge limits no time of a report, so all of it goes at once.
-      return fetch(url.includes("&report=") ? this.#addReport(url, true, true) : url, options);
+      return sendRequest(url.includes("&report=") ? this.#addReport(url, true, true) : url, options);
     }
     // The edge then closes an idle socket, which the browser would reuse in an outage and leave in TCP's backoff.
     if (!isRouter) url = addParameter(url, "short-idle=1");
-    if (isPrefetch) return fetch(this.#addSessionID(url), options);
+    if (isPrefetch) return sendRequest(this.#addSessionID(url), options);
     const includesTimes = origin === this.#answeringServer;
     if (includesTimes) this.#answeringServer = "";
-    const response = await fetch(this.#addReport(url, isRouter, includesTimes), options);
+    const response = await sendRequest(this.#addReport(url, isRouter, includesTimes), options);
     this.#answeringServer = origin;
     return response;
   }

@@ -6,6 +6,7 @@ import { FetchDriver } from "./fetch-driver.js";
 import { MediaBuffer } from "./media-buffer.js";
 import type { Playback, PlaybackObserver, PlaybackStatus } from "./playback.js";
 import { ignoresRotation, Rotator } from "./rotator.js";
+import { partitionCount, SocketPool } from "./socket-pool.js";
 import { ManagedMediaSource } from "./source-writer.js";
 
 /** A browser reports no frames of a hidden element, so an older report says nothing about the picture. */
@@ -33,8 +34,9 @@ export class SourcePlayback implements Playback {
       handleReplacement: (time) => this.#controller.handleReplacement(time),
       handleUpdate: () => this.#followPlayhead(),
     }, ignoresRotation ? new Rotator(video, signal) : undefined);
-    const driver = new FetchDriver(this.#buffer, observer);
+    const driver = new FetchDriver(this.#buffer, observer, new SocketPool(signal));
     this.#core = driver.core = new Core(driver, { getTime: () => performance.now(), getRandom: Math.random });
+    this.#core.settings.socketsPerServer = partitionCount;
     const observeNextFrame = () => video.requestVideoFrameCallback?.((_, { mediaTime }) => {
       if (signal.aborted) return;
       if (video.readyState > video.HAVE_NOTHING) {

@@ -9,8 +9,8 @@ import type * as TimelineModule from "./timeline.js";
 
 const minSwipePixels = 60;
 const renderIntervalMs = 250;
-/** A channel that takes longer to start after a swipe shows its thumbnail meanwhile. */
-const thumbnailDelayMs = 150;
+/** A channel that takes longer to start after a swipe shows its thumbnail meanwhile. An earlier request would delay the picture. */
+const thumbnailDelayMs = 800;
 
 const video = getElement("video") as HTMLVideoElement;
 const player = new PlayerBase(video, {}, importTimeline);

@@ -9,12 +9,14 @@ import (
 	"vaselka/internal/transport/httpserver"
 )
 
-// These values of frontend.SwipeParameter prepare a change of channel. Neither makes the edge subscribe.
+// These values of frontend.SwipeParameter prepare a change of channel. None makes the edge subscribe.
 const (
 	// swipeIfWatched asks for the multivariant playlist if the viewer should stay on this edge.
 	swipeIfWatched = "if-watched"
 	// swipeConnect only opens a connection, which a browser cannot do without a request.
 	swipeConnect = "connect"
+	// swipeProbe makes a browser test a connection that has been silent, and leaves the idle timeout as it is.
+	swipeProbe = "probe"
 )
 
 // minStayingViewerCount keeps a subscription that one viewer's failover has caused from attracting others.
@@ -23,13 +25,18 @@ const minStayingViewerCount = 4
 // noContentResponse also leaves its connection with the long idle timeout.
 var noContentResponse = httpserver.NewResponse(http.StatusNoContent, []httpserver.Field{frontend.AllowOriginField, frontend.NoStoreField})
 
+var probeResponse = httpserver.NewResponse(http.StatusOK, []httpserver.Field{frontend.AllowOriginField, frontend.NoStoreField})
+
 func (q *query) preparesSwipe() bool {
-	return q.swipeValue == swipeIfWatched || q.swipeValue == swipeConnect
+	return q.swipeValue == swipeIfWatched || q.swipeValue == swipeConnect || q.swipeValue == swipeProbe
 }
 
 // prepareSwipe answers an authorized request for the multivariant playlist. A CDN's viewer is sent to the router, which
 // knows the pathways' weights.
 func (e *Edge) prepareSwipe(channelName, swipeValue string, isFromCDN bool, now time.Time) *httpserver.Response {
+	if swipeValue == swipeProbe {
+		return probeResponse
+	}
 	watched := e.channels.find(channelName)
 	if swipeValue == swipeConnect || isFromCDN || watched == nil || watched.viewers.count() < minStayingViewerCount {
 		return noContentResponse

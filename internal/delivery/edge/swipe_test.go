@@ -15,7 +15,8 @@ func TestSwipeStaysOnlyOnAWatchedAndCurrentChannel(t *testing.T) {
 		watchedPath, connectPath := "/live/shoes/index.m3u8?swipe=if-watched", "/live/shoes/index.m3u8?swipe=connect"
 		f.requireResponse(f.get(watchedPath), noContentResponse)
 		f.requireResponse(f.get(connectPath), noContentResponse)
-		require.Empty(f, f.edge.channels.list(), "neither request subscribes")
+		f.requireResponse(f.get("/live/shoes/index.m3u8?swipe=probe"), probeResponse)
+		require.Empty(f, f.edge.channels.list(), "no such request subscribes")
 
 		for range minStayingViewerCount {
 			f.requireResponse(f.get(watchedPath), noContentResponse)

@@ -50,4 +50,6 @@ export interface Settings {
   displayDelayMs: number;
   /** The media that the renderer needs ahead of the playhead to start, to resume or to end a seek. */
   resumeBufferMs: number;
+  /** The number of connections to one server to which the driver can give separate sockets. The default is 1. */
+  socketsPerServer?: number;
 }

@@ -81,12 +81,12 @@ export function startAttempt(session: Session, now: Duration): void {
 }
 
 /**
- * Reports whether the browser would give an attempt the socket on which a request is already waiting. Its success would
+ * Reports whether the browser would give an attempt a socket on which a request is already waiting. Its success would
  * cancel media that is arriving on that socket. Without a backup, or offline, only a new request can find a new socket.
  */
 function isDuplicate(session: Session, now: Duration, edgeIndex: number): boolean {
   if (!session.playlist || session.multivariant.edges.length === 1 || isOffline(session, now)) return false;
-  return session.connections.some((connection) => connection.edgeIndex === edgeIndex);
+  return session.connections.filter((connection) => connection.edgeIndex === edgeIndex).length >= (session.player.settings.socketsPerServer ?? 1);
 }
 
 /** Reports whether a new connection to edgeIndex must wait for backupDelay. */

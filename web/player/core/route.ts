@@ -68,7 +68,7 @@ export function getStepDeadline({ roundTrip }: Session, { isAwaited, stepTime }:
 export function maintainRoute(session: Session, now: Duration): void {
   const { player } = session;
   const isDue = !player.route || (!player.route.isAwaited && now >= player.route.expiryTime);
-  if (isDue && mayPrefetch(session) && session.state === "playing") {
+  if (isDue && mayPrefetch(session) && session.playlist) {
     clearRoute(player);
     recordEdges(player);
     startRoute(session, now, player.nextSource!, false, true);

@@ -1,0 +1,44 @@
+# A second socket per edge in Chromium
+
+## Problem
+
+A browser keeps one HTTP/2 socket per server, and a page cannot close it. When a phone's address changes without notice, that socket is dead,
+and every request waits on it. After one change the player continued on the backup. After a second within 20 s both sockets were dead, and the
+page froze for 18 s. [HANG-17](bugs/hang-17-player-stays-in-backoff.md) has the same cause.
+
+## Ways to another socket
+
+Each row was added to the previous ones, twice, in one page of Chromium.
+
+| Request | Sockets to the edge afterwards |
+|---|--:|
+| The page's `fetch` | 1 |
+| That of a `credentialless` frame's initial document | 1 |
+| **That of a `credentialless` frame with `srcdoc`** (chosen) | 2 |
+| That of a sandboxed frame | 3 |
+| That of a frame that is both | 4 |
+| That of a `data:` frame, worker or shared worker | 4 |
+
+No kind of context gives an unlimited number. The chosen frame has the page's origin, so the player calls its `fetch` directly, and it needs no
+script that an embedder's policy could forbid. A sandboxed frame needs one, and a process. `credentials: "include"` adds a socket in every browser, but
+the edge would have to echo each origin in header blocks that all viewers share. A WebSocket is owned by the page, but needs a third protocol on the edge,
+and cannot pass a CDN's cache. Neither was built.
+
+## Two sockets are enough only if dead ones are replaced
+
+The core races a second connection against the silent one, as the Go player does. `socket-pool.ts` gives it the socket with the fewest users that was
+silent longest ago. Chromium notices a dead socket only if a request follows 10 s of silence, and closes it after 10 s more. So the pool sends one
+request on each socket that it has left for silence, 10.5 s later.
+
+| Version, with two edges and a round trip of 60 ms | 2 changes, 5 s apart | 3 changes, 5 or 6 s apart | 6 changes, 12 s apart |
+|---|--:|--:|--:|
+| One socket per edge | 18 s | | |
+| Two, and a request for `/healthz` that causes the ping | 0.1 s | 0.0 s | 8.2 s |
+| **That request is aborted after 1.2 s, and asks for the short idle timeout** | | 0.0 s | 0.0 s |
+
+The figures are the longest freeze, in one run each. The second row failed because Chromium repeats a request on a new socket when the ping times out. That
+socket stayed idle, died at the next change, and took the place of a fresh one. `swipe=probe` exists so that the request subscribes no edge.
+
+Four changes within 20 s can still use up all four sockets. Firefox and Safari have no `credentialless` frames, and keep one socket per edge.
+
+**Test.** `TestPageOutlastsSilentChangesOfAddress` in `e2e/watch`.
