@@ -15,6 +15,8 @@ const (
 	controlCopyCount = 2
 	// connectionCount is that of a far link: first the copies of controlLane, and then one for each other lane.
 	connectionCount = controlCopyCount + laneCount - 1
+	// maxUnsentSize bounds the payloads that wait for their connections to join.
+	maxUnsentSize = 256 << 20
 )
 
 // joinRequest is the body of typeJoin, which adds a connection to a bundle.
@@ -41,7 +43,8 @@ type bundle struct {
 	isClosed  bool
 	sentCount uint64
 	// unsent holds the messages of each connection that has not joined yet.
-	unsent [connectionCount][]encodedMessage
+	unsent     [connectionCount][]encodedMessage
+	unsentSize int
 	// limiters holds one for each connection of an upper rung.
 	limiters [connectionCount]rateLimiter
 
@@ -110,6 +113,9 @@ func (b *bundle) send(lane int, sent encodedMessage, unflushed *flushList) {
 			}
 		} else if !b.isClosed {
 			b.unsent[index] = append(b.unsent[index], sent)
+			if b.unsentSize += sent.bufferSize; b.unsentSize > maxUnsentSize {
+				b.conns[0].Close() // Its receiving goroutine closes the bundle.
+			}
 		}
 		return
 	}

@@ -230,3 +230,37 @@ func TestChannelCrossesToARegionOnceAlsoAfterItsRelaysReturn(t *testing.T) {
 		})
 	}
 }
+
+func TestOutageOfAFarLinkShedsNoRung(t *testing.T) {
+	s := startFarNodes(t, 1, 1, 1, 150*time.Millisecond)
+	edge := s.nodes["edge-000"]
+	state := edge.watchChannel()
+	s.runFor(time.Second)
+	edge.watchUpperRung(time.Second)
+	edge.tree.directory = staticDirectory{topology.RoleRelay: s.directory[topology.RoleRelay]} // No other parent can pass.
+	// The outage begins between a header and its payloads, whose connections recover last.
+	connection := state.route.parent.link.(*simulatedConnection)
+	for lane := 1; lane < laneCount; lane++ {
+		connection.lastArrivalAt[1][lane] = s.now + 3500*time.Millisecond
+	}
+	edge.watchUpperRung(2 * media.PartTarget)
+	connection.lastArrivalAt[1][controlLane] = s.now + 2500*time.Millisecond
+	for range 20 {
+		edge.watchUpperRung(media.PartTarget)
+		require.Zero(t, state.getShedRungs())
+	}
+}
+
+func TestEarlySubscriptionEndsIfTheEdgeTakesTheWritersOffer(t *testing.T) {
+	s := startFarNodes(t, 1, 1, 1, 0)
+	edge := s.nodes["edge-000"]
+	relay := edge.tree.useParent(s.now, s.directory[topology.RoleRelay][0])
+	s.runFor(barrierInterval)
+	relay.roundTrip, relay.hasLanes = time.Second, true // The handshake has met a queue.
+	s.nodes["relay-000"].watchChannel()
+	s.runFor(barrierInterval)
+	state := edge.watchChannel()
+	s.runFor(time.Second)
+	require.Equal(t, s.writerName, edge.parentName())
+	require.Same(t, state.route.parent, state.route.subscribedTo)
+}

@@ -266,6 +266,9 @@ func (t *tree) adoptParent(now time.Duration, state *channel, passed passedProbe
 			route.isFallback = !passed.sender.isRelay()
 		}
 	}
+	if route.subscribedTo != route.parent {
+		t.unsubscribeUpstream(state)
+	}
 	route.isInOtherRegion = route.parent.isRelay() && t.isInOtherRegion(route.parent.node)
 	state.updateRoundTrip()
 	t.metrics.parentChangeCount.Inc()

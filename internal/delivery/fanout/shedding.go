@@ -41,7 +41,11 @@ func (c *channel) updateShedding(now time.Duration) {
 	}
 	var lateRungs media.RungSet
 	for index := range c.fetches {
-		if pending := &c.fetches[index]; pending.promisedAt > 0 && now-pending.promisedAt > maxPayloadLag+2*source.roundTrip {
+		switch pending := &c.fetches[index]; {
+		case pending.promisedAt == 0:
+		case now-c.route.healthyAt > maxPayloadLag:
+			pending.promisedAt = now // An outage of the whole link says nothing about its capacity.
+		case now-pending.promisedAt > maxPayloadLag+2*source.roundTrip:
 			lateRungs, pending.promisedAt = lateRungs|pending.rungs, 0
 		}
 	}
