@@ -234,7 +234,10 @@ func TestSnapshotsWaitForAWriteThatNoWitnessHas(t *testing.T) {
 				startNodes(t, other)
 			}
 			startNodes(t, slices.Concat(controls[:2], witnesses)...)
-			requireWaiting(t, cluster, other.Name+" has seen the revision", controls[:2]...)
+			harness.WaitUntil(t, "the node with the longer log names the revision", func() bool {
+				requireWaiting(t, cluster, "so it is waiting", controls[:2]...)
+				return strings.Contains(readLog(t, controls[0])+readLog(t, controls[1]), other.Name+" has seen the revision")
+			})
 			startNodes(t, controls[2])
 			requireChannelAt(t, cluster, "later", controls...)
 		})
