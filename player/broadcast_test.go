@@ -28,7 +28,9 @@ func scaleLadder(ladder media.Ladder, factor float64) media.Ladder {
 
 // channel is a broadcast whose next record a test can alter.
 type channel struct {
-	records []*media.Record
+	// unusedShare is the share of their declared bitrates that the rungs lack.
+	unusedShare float64
+	records     []*media.Record
 	// captureTimes holds each record's true capture time on the test's clock.
 	captureTimes map[media.Position]time.Duration
 	// next is the template of the next record.
@@ -65,7 +67,7 @@ func (c *channel) append(kind media.Kind, captureTime, duration time.Duration) {
 		for index, rung := range header.Ladder {
 			part := media.RungPart{IsIndependent: header.Part == 0 && header.Sequence%c.keyframeSegmentCount == 0}
 			if !slices.Contains(c.absentRungs, index) {
-				part.Size = int(float64(rung.Bitrate) / 8 * duration.Seconds())
+				part.Size = int(float64(rung.Bitrate) / 8 * duration.Seconds() * (1 - c.unusedShare))
 			}
 			header.Parts = append(header.Parts, part)
 		}

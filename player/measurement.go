@@ -92,6 +92,9 @@ func (s *session) describeTransfer(now time.Duration, transfer *entry) estimator
 		EndsSegment:        transfer.Position.Part == s.playlist.segmentPartCount-1,
 		IsHinted:           transfer.isHinted,
 	}
+	if transfer.rung > 0 {
+		sample.DeclaredByteCount = float64(transfer.bitrate) / 8 * transfer.Duration.Seconds()
+	}
 	if transfer.hasHeaders {
 		sample.FirstByteTime = transfer.firstByteTime.Seconds()
 	}

@@ -56,6 +56,7 @@ func recordSession(t *testing.T, seed uint64) *eventLog {
 		log.RandomValues = append(log.RandomValues, playerRandom.Float64())
 	}
 	s := newConfiguredSession(t, config, log)
+	s.channel.unusedShare = float64(seed%3) / 3
 	s.edges[0] = drawValue(draw, "primary", primary, firstCDN)
 	faultProbability, bandwidthScale := drawValue(draw, "faults per second", 0, 0.1, 0.3, 0.8), drawValue(draw, "scale", 1, 0.3)
 	for _, row := range drawValue(draw, "set", trace.GenerateSets(seed, 1, duration)...).Traces[0].Rows {

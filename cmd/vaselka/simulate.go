@@ -26,6 +26,8 @@ type simulateFlags struct {
 	sourceClock, client             string
 	sourceDelay                     time.Duration
 	hasSourceDelay                  bool
+	partSizesPath                   string
+	partSizes                       *simulate.PartSizes
 }
 
 func newSimulateCommand() *cobra.Command {
@@ -53,6 +55,7 @@ func newSimulateCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.sourceClock, "source-clock", "",
 		"`trusted` if the encoder reports capture times, or none (default: the scenario's, or trusted)")
 	command.Flags().StringVar(&flags.client, "client", "", "`browser` charges every viewer with the costs of the watch page in Chromium")
+	command.Flags().StringVar(&flags.partSizesPath, "part-sizes", "", "CSV `file` with the ladder and the part sizes of a real broadcast")
 	return command
 }
 
@@ -69,9 +72,16 @@ func (f *simulateFlags) run(command *cobra.Command, arguments []string) error {
 		return fmt.Errorf("--client is %q, expected browser", f.client)
 	}
 	f.hasSourceDelay = command.Flags().Changed("source-delay")
+	if f.partSizesPath != "" {
+		if f.partSizes, err = simulate.LoadPartSizes(f.partSizesPath); err != nil {
+			return err
+		}
+	}
 	simulation, err := f.prepare(arguments)
 	if err != nil {
 		return err
+	} else if f.partSizes != nil {
+		simulation.UsePartSizes(f.partSizes)
 	}
 	outcome, err := simulation.Run(command.Context(), simulate.Options{
 		KeepsViewers: f.listsViewers,
@@ -88,6 +98,7 @@ func (f *simulateFlags) run(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	err = outcome.WriteSummary(command.OutOrStdout())
+	fmt.Fprintf(command.OutOrStdout(), "\nEdges sent %.0f kbit/s of media to each viewer.\n", outcome.SentKbps)
 	for _, path := range f.reportPaths {
 		err = errors.Join(err, outcome.WriteFile(path, "Simulation of "+cmp.Or(append(arguments, f.traceDirectory)...), outcome))
 	}
@@ -116,6 +127,9 @@ func (f *simulateFlags) override(description *scenario.Scenario) error {
 		return fmt.Errorf("--source-delay is %v, expected 0s to %v", f.sourceDelay, scenario.MaxSourceDelay)
 	}
 	channels := &description.Channels
+	if f.partSizes != nil {
+		channels.LadderKbps, channels.AudioKbps = f.partSizes.LadderKbps, 0
+	}
 	if f.hasSourceDelay {
 		channels.SourceDelay = scenario.DurationRange{Min: f.sourceDelay, Max: f.sourceDelay}
 	}

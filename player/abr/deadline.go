@@ -25,10 +25,12 @@ const (
 	// part blocks a fading link for longer, and small parts measure less than the link could carry.
 	neutralBitrate = 1.4e6
 	usableExponent = 0.86
-	// A source delay shortens the buffer. Between these two delays, UpFactor and MaxLag fall by maxBufferReduction.
-	shortSourceDelaySeconds = 0.3
-	longSourceDelaySeconds  = 0.9
-	maxBufferReduction      = 0.7
+	// A source delay shortens the buffer. Between these two delays, UpFactor and MaxLag fall by maxBufferReduction, or only by
+	// minBufferReduction if the lowest rung has up to maxCheapBitrate, because a refetch on that is quick.
+	shortSourceDelaySeconds                = 0.3
+	longSourceDelaySeconds                 = 0.9
+	minBufferReduction, maxBufferReduction = 0.17, 0.7
+	maxCheapBitrate                        = 150e3
 )
 
 // Deadline chooses the highest rung whose parts are predicted to arrive well before their display deadline, within
@@ -54,13 +56,18 @@ type Deadline struct {
 	rung, maxRung int
 	stepUp        stepUpCredit
 	probe         probe
+	sizes         sizeShare
 }
 
 // ObserveTransfer implements Selector.
-func (d *Deadline) ObserveTransfer(sample *estimator.Sample) { d.Limit.addLag(sample.PlaylistLag) }
+func (d *Deadline) ObserveTransfer(sample *estimator.Sample) {
+	d.Limit.addLag(sample.PlaylistLag)
+	d.sizes.addSample(sample)
+}
 
 // SelectRung implements Selector.
 func (d *Deadline) SelectRung(state *State) int {
+	state.Bitrates = d.sizes.scaleBitrates(state.Bitrates, d.stepUp.penalty)
 	elapsed := min(state.Now-d.decisionTime, maxElapsedSeconds)
 	if state.MaxRung > d.maxRung {
 		// Playback starts, or a ceiling has risen. Any congestion so far was probably the edge's, which has ended.
@@ -101,7 +108,11 @@ func (d *Deadline) SelectRung(state *State) int {
 
 func getBufferFactor(state *State) float64 {
 	share := (state.MaxSourceDelay - shortSourceDelaySeconds) / (longSourceDelaySeconds - shortSourceDelaySeconds)
-	return 1 - maxBufferReduction*min(max(share, 0), 1)
+	reduction := maxBufferReduction
+	if state.Bitrates[0] <= maxCheapBitrate {
+		reduction = minBufferReduction
+	}
+	return 1 - reduction*min(max(share, 0), 1)
 }
 
 // findTimelyRung returns the highest rung up to rung whose predicted lag is within MaxLag, or the lowest.
@@ -132,6 +143,7 @@ func (d *Deadline) ReviseRung(state *State) int {
 	if state.Lag < d.AbandonLag {
 		return state.Rung
 	}
+	state.Bitrates = d.sizes.scaleBitrates(state.Bitrates, d.stepUp.penalty)
 	throughput, startLag := state.Throughput, state.Lag+state.RoundTrip
 	if isRequested := state.Transfer.EndTime > 0; isRequested {
 		if bitCount, busyTime := state.Transfer.MeasureService(); busyTime > minMeasuredSeconds {

@@ -20,7 +20,9 @@ type Sample struct {
 	// FirstReadByteCount of ByteCount bytes arrived at FirstByteTime.
 	ByteCount          float64
 	FirstReadByteCount float64
-	EndsSegment        bool
+	// DeclaredByteCount is the size at the rung's declared bitrate, or 0 on the lowest rung.
+	DeclaredByteCount float64
+	EndsSegment       bool
 	// IsHinted reports that the part was requested before it was listed, so the server may have held the request.
 	IsHinted bool
 	// IsPartial reports that the response was abandoned at EndTime.

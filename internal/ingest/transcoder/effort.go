@@ -27,12 +27,14 @@ type effortSettings struct {
 var efforts = [...]effortSettings{
 	effortLow:    {"low", "superfast", "chroma-me=0:partitions=none:subme=0", 25, 0.14},
 	effortNormal: {"normal", "superfast", "chroma-me=0", 18.5, 0.22},
-	effortHigh:   {"high", "medium", "weightp=2", 20, 0.6},
+	effortHigh:   {"high", "medium", "subme=6:mixed-refs=0", 20, 0.55},
 }
 
 const (
 	// commonParameters gives all efforts the same SPS and PPS, so that a change needs no other init section.
 	commonParameters = "stitchable=1:ref=2:psy=0:aq-mode=1:aq-strength=0.3:qcomp=0.5:mbtree=1"
+	// largeRungParameters lets three threads encode moving 1080p at the high effort in real time, for 2% more bits.
+	largeRungParameters = "subme=7:weightp=1:chroma-me=0:me=dia:partitions=i8x8"
 	// encoderDelay is the number of frames that the threads and the lookahead of x264 hold together, up to 1080p.
 	encoderDelay = 3
 	// A rung of up to maxTinyMegapixels costs so little that it has the next higher effort.
@@ -62,10 +64,11 @@ func (e effort) buildCodecOptions(encoder string, output rung) string {
 	threadCount := calculateThreadCount(output.pictureSize, 2)
 	if encoder != DefaultEncoder {
 		return fmt.Sprintf("-b:v %d "+format, output.VideoBitrate, output.VideoBitrate, output.VideoBitrate/2, threadCount, encoder)
-	} else if e == effortHigh && output.megapixels() > megapixelsPerThread {
-		threadCount = min(threadCount+1, maxThreadCount)
 	}
-	settings := &efforts[e.adaptToRung(output)]
+	settings := efforts[e.adaptToRung(output)]
+	if e == effortHigh && output.megapixels() > megapixelsPerThread {
+		threadCount, settings.parameters = min(threadCount+1, maxThreadCount), settings.parameters+":"+largeRungParameters
+	}
 	return fmt.Sprintf(format+" -preset %s -tune zerolatency -sc_threshold 0 -crf %g -x264-params %s:rc-lookahead=%d:%s", output.VideoBitrate, output.VideoBitrate/2,
 		threadCount, encoder, settings.preset, settings.rateFactor, commonParameters, max(encoderDelay+1-threadCount, 1), settings.parameters)
 }

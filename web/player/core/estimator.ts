@@ -15,6 +15,8 @@ export interface Sample {
   byteCount: number;
   /** The bytes that arrived at firstByteTime. */
   firstReadByteCount: number;
+  /** The size at the rung's declared bitrate, or 0 on the lowest rung. */
+  declaredByteCount: number;
 }
 
 const halfLife = 1.8;

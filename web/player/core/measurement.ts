@@ -75,6 +75,7 @@ export function describeTransfer(session: Session, now: Duration, entry: Entry):
     playlistLag: toSeconds(roundTrip.lastLinkLag),
     byteCount: entry.byteCount,
     firstReadByteCount: entry.firstReadByteCount,
+    declaredByteCount: entry.rung > 0 ? (entry.bitrate / 8) * toSeconds(entry.part.duration) : 0,
   };
 }
 
@@ -107,7 +108,7 @@ export function describeFetch(session: JoinedSession, now: Duration, part: Part)
   const { playlist, roundTrip } = session;
   return {
     now: toSeconds(now),
-    bitrates: session.bitrates,
+    bitrates: session.strategy.selector.scaleBitrates(session.bitrates),
     rung: session.rung,
     maxRung: findMaxRung(session),
     throughput: session.strategy.estimator.throughput,

@@ -15,12 +15,12 @@ const (
 	// pipelineDelay is the time from a part's last frame at the origin to its publication at an idle edge.
 	pipelineDelay = 8 * time.Millisecond
 
-	// fragmentHeaderSize is a part's moof box and mdat header.
-	fragmentHeaderSize = 96 + 16*partFrameCount
+	// fragmentHeaderSize is the moof box and mdat header of a part without a keyframe.
+	fragmentHeaderSize = 100 + 8*partFrameCount
 	initSectionSize    = 650
 )
 
-// channel is a broadcast that never fails, with the synthetic encoder's frame sizes.
+// channel is a broadcast that never fails, by default with the synthetic encoder's frame sizes.
 type channel struct {
 	session     encoder.Session
 	catalog     *catalog
@@ -28,6 +28,8 @@ type channel struct {
 	rungs       []rung
 	// startTime is the capture time of part 0.
 	startTime time.Duration
+	// partSizes, unless it is nil, replaces the sizes of session.
+	partSizes [][]int
 }
 
 func newChannel(description *scenario.Scenario, number int, rungs []rung) *channel {
@@ -55,6 +57,9 @@ func (c *channel) findNewestPart(now time.Duration) int {
 }
 
 func (c *channel) partSize(rungIndex, partIndex int) int {
+	if c.partSizes != nil {
+		return c.partSizes[partIndex%len(c.partSizes)][rungIndex]
+	}
 	selected, videoSize := &c.rungs[rungIndex], 0
 	for frameIndex := range partFrameCount {
 		videoSize += c.session.FrameSize(selected.referenceIndex, partIndex*partFrameCount+frameIndex)

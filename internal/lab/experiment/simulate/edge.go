@@ -28,13 +28,15 @@ type heldRequest struct {
 
 // virtualEdge is one viewer's transport. It stands for the router and the edges, which only jitter delays.
 type virtualEdge struct {
-	scheduler *shaper.Scheduler
-	catalog   *catalog
-	channel   *channel
-	viewer    *viewer.Viewer
-	held      []heldRequest
-	timer     shaper.Timer
-	jitter    *jitter
+	// sentByteCount is the size of the parts that have been answered.
+	sentByteCount int
+	scheduler     *shaper.Scheduler
+	catalog       *catalog
+	channel       *channel
+	viewer        *viewer.Viewer
+	held          []heldRequest
+	timer         shaper.Timer
+	jitter        *jitter
 	// newestIndex is the newest part that the edge has released to this viewer.
 	newestIndex int
 }
@@ -113,7 +115,9 @@ func (e *virtualEdge) serve(request *heldRequest) bool {
 		if isPart || request.partIndex%segmentPartCount == 0 {
 			e.viewer.HandleHeaders(request.id, http.StatusOK)
 		}
-		e.viewer.HandleBody(request.id, e.channel.partSize(request.rungIndex, request.partIndex))
+		size := e.channel.partSize(request.rungIndex, request.partIndex)
+		e.sentByteCount += size
+		e.viewer.HandleBody(request.id, size)
 		e.viewer.HandlePartEnd(request.id, e.channel.captureTime(request.partIndex))
 		if isPart || request.partIndex%segmentPartCount == segmentPartCount-1 {
 			e.viewer.HandleEnd(request.id, viewer.Document{})

@@ -3,9 +3,11 @@
 package simulate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"time"
@@ -45,6 +47,8 @@ type Options struct {
 // Outcome is the result of a run.
 type Outcome struct {
 	*report.Report
+	// SentKbps is the mean rate of the parts that edges send to a viewer, with the weights of the report.
+	SentKbps float64 `json:"sent_kbps"`
 	// Viewers has one entry per session. Its order depends only on the scenario.
 	Viewers []report.ViewerResult `json:"viewers,omitempty"`
 }
@@ -136,7 +140,31 @@ func (s *Simulation) Run(ctx context.Context, options Options) (*Outcome, error)
 		outcome.Viewers = append(outcome.Viewers, partitions[index].viewers...)
 	}
 	outcome.Report = report.Build(&result, s.population.Weights())
+	outcome.SentKbps = calculateSentKbps(partitions, outcome.Weights)
 	return outcome, nil
+}
+
+// sentMedia is what edges have sent to one viewer.
+type sentMedia struct {
+	setName           string
+	kilobits, seconds float64
+}
+
+func calculateSentKbps(partitions []partition, weights map[string]float64) float64 {
+	sums := map[string]sentMedia{}
+	for index := range partitions {
+		for _, sent := range partitions[index].sent {
+			sum := sums[sent.setName]
+			sums[sent.setName] = sentMedia{sent.setName, sum.kilobits + sent.kilobits, sum.seconds + sent.seconds}
+		}
+	}
+	var kbps, weightSum float64
+	for _, name := range slices.Sorted(maps.Keys(sums)) {
+		if weight := cmp.Or(weights[name], 1); sums[name].seconds > 0 {
+			kbps, weightSum = kbps+weight*sums[name].kilobits/sums[name].seconds, weightSum+weight
+		}
+	}
+	return kbps / cmp.Or(weightSum, 1)
 }
 
 // partition is the sessions that one goroutine runs.
@@ -146,6 +174,7 @@ type partition struct {
 	sessions   []scenario.Session
 	result     report.Result
 	viewers    []report.ViewerResult
+	sent       []sentMedia
 	err        error
 }
 
@@ -202,7 +231,8 @@ func (p *partition) startViewer(scheduler *shaper.Scheduler, config viewer.Confi
 	}
 	edge.viewer.Start()
 	scheduler.RunAt(config.Leave, func() {
-		if result := edge.viewer.Stop(); p.options.KeepsViewers {
+		result := edge.viewer.Stop()
+		if p.sent = append(p.sent, sentMedia{result.Set, float64(edge.sentByteCount) * 8 / 1000, result.ScheduledTime}); p.options.KeepsViewers {
 			p.viewers = append(p.viewers, result)
 		}
 	})

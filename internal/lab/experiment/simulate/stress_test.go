@@ -14,7 +14,7 @@ import (
 )
 
 func TestPlayerOnStressSets(t *testing.T) {
-	sets := trace.GenerateStressSets(2, 20, 5*time.Minute)
+	sets := trace.GenerateStressSets(2, 100, 5*time.Minute)
 	adaptive := replay(t, sets, Options{}).Sets
 	lowestRung := replay(t, sets, Options{Configure: func(_ scenario.Session, config *viewer.Config) { config.Player.MaxBitrate = 1 }}).Sets
 	for name, metrics := range adaptive {

@@ -2,6 +2,7 @@ import { measureService, type Sample } from "../estimator.js";
 import { CongestionLimit } from "./congestion.js";
 import { type FetchState, findHighestRung, predictLags, predictPeakLag, predictStartLag, predictTransferTime } from "./prediction.js";
 import { Probe } from "./probe.js";
+import { SizeShare } from "./size-share.js";
 import { StepUpCredit } from "./step-up.js";
 
 /** A rung is entered up to upFactor times the throughput, once it has earned a credit of about switchCost. */
@@ -32,6 +33,9 @@ const minSkipThroughput = 0.3;
 const shortSourceDelay = 0.3;
 const longSourceDelay = 0.9;
 const maxBufferReduction = 0.7;
+/** They fall less if the lowest rung has up to maxCheapBitrate, because a refetch on that is quick. */
+const minBufferReduction = 0.17;
+const maxCheapBitrate = 150e3;
 
 /** Chooses the highest rung whose parts are predicted to arrive well before their deadline, within a CongestionLimit. */
 export class RungSelector {
@@ -39,6 +43,7 @@ export class RungSelector {
   #limit = new CongestionLimit();
   #stepUp = new StepUpCredit();
   #probe = new Probe();
+  #sizes = new SizeShare();
   #hasStarted = false;
   #decisionTime = 0;
   /** The result and the maxRung of the last decision. */
@@ -51,6 +56,12 @@ export class RungSelector {
 
   observeTransfer(sample: Sample): void {
     this.#limit.addLag(sample.playlistLag);
+    this.#sizes.addSample(sample);
+  }
+
+  /** Returns the bitrates that the rungs are expected to have. */
+  scaleBitrates(declared: number[]): number[] {
+    return this.#sizes.scaleBitrates(declared, this.#stepUp.penalty);
   }
 
   /** Returns the rung of the segment that is about to be requested. */
@@ -87,8 +98,9 @@ export class RungSelector {
   }
 }
 
-function getBufferFactor({ maxSourceDelay }: FetchState): number {
-  return 1 - maxBufferReduction * Math.min(Math.max((maxSourceDelay - shortSourceDelay) / (longSourceDelay - shortSourceDelay), 0), 1);
+function getBufferFactor({ maxSourceDelay, bitrates }: FetchState): number {
+  const reduction = bitrates[0] <= maxCheapBitrate ? minBufferReduction : maxBufferReduction;
+  return 1 - reduction * Math.min(Math.max((maxSourceDelay - shortSourceDelay) / (longSourceDelay - shortSourceDelay), 0), 1);
 }
 
 /** Returns the highest rung up to rung whose predicted lag is within maxLag, or the lowest. */

@@ -16,12 +16,12 @@ export class StepUpCredit {
   cost = 0;
   #credits: number[] = [];
   /** Credit is earned 1 + penalty times more slowly. */
-  #penalty = 0;
+  penalty = 0;
 
   /** It is called once per segment, elapsed seconds after the last call. */
   updatePenalty(lag: number, elapsed: number): void {
-    this.#penalty *= Math.exp(-elapsed / penaltyTime);
-    if (lag > outageLag) this.#penalty = Math.min(this.#penalty + outagePenalty, maxPenalty);
+    this.penalty *= Math.exp(-elapsed / penaltyTime);
+    if (lag > outageLag) this.penalty = Math.min(this.penalty + outagePenalty, maxPenalty);
   }
 
   /** Adds elapsed seconds on rung, in which the link could have carried safeRung. Reports whether to step up to that. */
@@ -30,7 +30,7 @@ export class StepUpCredit {
     this.#credits = bitrates.map((bitrate, candidate) => {
       if (candidate <= rung || candidate > safeRung) return 0;
       const gain = (Math.sqrt(bitrate) - Math.sqrt(bitrates[rung])) / Math.sqrt(bitrates[bitrates.length - 1]);
-      const credit = (this.#credits[candidate] ?? 0) + (elapsed * gain * Math.min(maxHeadroom, usableThroughput / bitrate) ** 3) / (1 + this.#penalty);
+      const credit = (this.#credits[candidate] ?? 0) + (elapsed * gain * Math.min(maxHeadroom, usableThroughput / bitrate) ** 3) / (1 + this.penalty);
       isDue ||= credit >= this.cost;
       return credit;
     });
