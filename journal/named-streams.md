@@ -54,7 +54,7 @@ sends them to the router at once. Released players keep that delay, which a 404 
 A player core that stays open through a recovery whose media sequence numbers are lower gets the new URL, but waits for its old position. In Chromium, the watch page
 showed RECONNECTING for the 30 s of the test, with the previous release too. The browser `Player` now starts a session whenever its core requests another stream. Two triggers do not work: a 410 is missed
 if the router is asked first, and a successful response never comes, because the old position is too far ahead. The picture must be cleared too, or the page stays at BUFFERING.
-The Go player has no such wrapper, and its caller must load the channel again.
+The Go player has no such wrapper, and at first waited for its caller. It now restarts its session when a router names another stream.
 
 ## The checker
 

@@ -5,10 +5,7 @@ package watch
 import (
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,24 +18,17 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-// The test runs itself again in a new network namespace, where it can drop packets.
 func TestKnownIssueBrowserWaitsOutTheBackoffOfItsSockets(t *testing.T) {
 	t.Parallel()
-	const resultVariable = "E2E_RECOVERY_RESULT_PATH"
-	if path := os.Getenv(resultVariable); path != "" {
-		enableLoopback(t)
-		page, err := browser.Start(t.Context(), "--ignore-certificate-errors")
-		require.NoError(t, err)
-		t.Cleanup(page.Close)
-		require.NoError(t, os.WriteFile(path, fmt.Append(nil, slices.Max(measureRecoveries(t, page, 2*time.Second, 8, 8, 8))), 0o600))
+	page := startIsolatedBrowser(t)
+	if page == nil {
 		return
 	}
-	path := filepath.Join(t.TempDir(), "seconds.json")
-	command := exec.CommandContext(t.Context(), "unshare", "--net", "--map-root-user", os.Args[0], "-test.run=^"+t.Name()+"$")
-	command.Env = append(os.Environ(), resultVariable+"="+path)
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	seconds := harness.ReadJSONFile[float64](t, path)
+	// About one outage in five ends while all four sockets are early in their backoff.
+	ports, seconds := startWatching(t, page), 0.0
+	for index := 0; index < 30 && seconds <= 1; index++ {
+		seconds = measureRecoveries(t, page, ports, 2*time.Second, 8)[0]
+	}
 	harness.ExpectKnownIssue(t, "HANG-17", harness.DescribeViolation(seconds > 1, "the picture is back %.1f s after the link, expected at most 1 s", seconds))
 }
 

@@ -38,7 +38,7 @@ func BenchmarkPageRecoveryFromOutages(b *testing.B) {
 			page, err := startBrowser(b.Context())
 			require.NoError(b, err)
 			b.Cleanup(page.Close)
-			seconds := measureRecoveries(b, page, 15*time.Second, 4, 7, 30, 5, 9, 14, 3, 20, 8)
+			seconds := measureRecoveries(b, page, startWatching(b, page), 15*time.Second, 4, 7, 30, 5, 9, 14, 3, 20, 8)
 			b.Logf("seconds: %.2f", seconds)
 			slices.Sort(seconds)
 			b.ReportMetric(seconds[len(seconds)/2], "median-s")
@@ -77,8 +77,7 @@ func startWatching(b testing.TB, page browser.Page) (ports []string) {
 }
 
 // measureRecoveries plays for interval before each outage.
-func measureRecoveries(b testing.TB, page browser.Page, interval time.Duration, outagesSeconds ...int) (seconds []float64) {
-	ports := startWatching(b, page)
+func measureRecoveries(b testing.TB, page browser.Page, ports []string, interval time.Duration, outagesSeconds ...int) (seconds []float64) {
 	for _, outageSeconds := range outagesSeconds {
 		time.Sleep(interval)
 		runNetworkCommand(b, "nft", fmt.Sprintf(`table ip outage { chain input { type filter hook input priority 0;

@@ -32,3 +32,7 @@ A listing of Chromium's sockets during one run of that test (recoveries of 0.5, 
 the first outage left six handshakes with the backup pending. Five of them were established afterwards, and Chromium kept the four that it did not
 need. In the third outage it sent on one of those, and so entered the backoff instead of making a new handshake. A fix therefore has to remove these
 sockets too. They carry no request, so `short-idle=1` cannot reach them.
+
+[Four sockets](../browser-sockets.md) enter their backoff at different times, so one of them retransmits sooner. In 24 outages of 4 to 12 s, with 2 s between
+them, Chromium was back after 0.2 to 1.8 s, and five times after over 1 s. The WebSocket probe remains unbuilt. As far as we know, Chromium also delays a page's
+WebSockets by seconds after about 15 failures, which one long outage would cause.

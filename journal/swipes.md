@@ -1,0 +1,57 @@
+# What a swipe costs
+
+## Problem
+
+The watch page prefetched the next channel of its feed by playing its lowest rung unseen: 342 kbit/s and 10 requests a second, for as long as the viewer stayed.
+Each swipe made up to two TLS handshakes, and none worked without a router. No benchmark showed any of it, because the load generator started a new player for each swipe.
+
+The generator now keeps the player (`bdd65459`). That commit has the released player, and is the generator for every figure of `219071b` below. It has the Go player's
+connections. A browser also kept its socket to the router for a minute, and so made fewer handshakes.
+
+## The prefetch loads no media
+
+Prefetched media misses its deadline about a second later, so a prefetch is either continuous or useless. What lasts is the route: the multivariant playlist,
+and a connection to its edge. With those, a swipe takes one round trip for the playlist, and one more and a keyframe for the picture.
+
+The price is the instant swipe, which viewers on a fast link had: the median is now about 0.25 s on the reference traces. Video that passes through with a long
+keyframe interval waits for its next keyframe, as after a join. A compact playlist does not show the older keyframes, so the player cannot start from one.
+
+Requesting the first parts together with the playlist, at positions predicted from an earlier one, would save a round trip. It was not built: that earlier playlist
+would subscribe the edge to a channel that the viewer may never watch.
+
+## Stay on the edge, or move
+
+A handshake costs an edge about as much as serving one viewer for 1.3 s. A subscription cost as much as 12 viewers for as long as it lasts. So staying pays only where
+the edge has the channel anyway. Two numbers select among the designs: the viewers that an edge needs before it keeps a swiping viewer by itself, and the audience per
+edge from which the router lets a viewer stay anywhere. All rows are `70fe7586` with other values of those constants.
+
+The scenario has 4,000 viewers who swipe every 28 s, on 120 channels and 3 edges. Each figure is one run, and two runs shared a machine of 32 cores.
+
+| Design | Edge's threshold | Router's | Subscriptions | Cores of edges, relays and routers | Handshakes per swipe | kbit/s |
+|---|--:|--:|--:|--:|--:|--:|
+| `219071b` | | | 244 | 3.92 | 3.99 | 2,671 |
+| The router's placement only | none | none | 167 | 2.91 | 0.97 | 2,909 |
+| The edge keeps its own channels | 4 | none | 175 | 3.09 | 0.97 | 2,912 |
+| **And the router the popular ones** (chosen) | 4 | 16 | 186, 179 | 3.16, 3.15 | 0.85, 0.80 | 2,956, 2,907 |
+| | 2 | 5 | 298 | 3.39 | 0.44 | 2,921 |
+| Always stay | 0 | 0 | 325, 346 | 3.68, 3.73 | 0.74, 0.49 | 2,496, 2,862 |
+
+Deal reach was 94.8 to 94.9% in all of them. One more pair, of the first and third rows, collapsed while the host withheld CPU time, and is left out.
+
+Staying always costs a quarter more CPU on 3 edges, and on 1,000 it would make every edge pull a thousand channels. **The goal of 0.3 handshakes per swipe is therefore
+missed on a long tail, on purpose.** It holds where channels are large (0.14 with 4 channels), and for a viewer of unwatched channels, who never moves. The count includes the
+prefetch that every viewer leaves unused, which in a run of one minute is 1.8 prefetches per swipe.
+
+The chosen row costs 8% more than the cheapest. It asks the edge first for two other reasons. With large channels, a viewer then needs no router at all, and one socket
+instead of two: 11,000 viewers with a kept router connection do not fit in one process's 20,000 descriptors. And most swipes do not notice a router's outage.
+
+| Also considered | Why not |
+|---|---|
+| Keep idle connections to the last few edges | It reaches 0 handshakes on 3 edges, and gains nothing on 1,000. |
+| The edge asks the router for the viewer | It saves the router's connection, but gives every edge an HTTP client, and the routers' addresses and certificates. |
+| Connect only at the swipe | Two more round trips, which is 0.3 s of the 0.8 s allowed on a slow link |
+
+## Swipe to picture in Chromium
+
+Over 1 Mbit/s with a round trip of 150 ms, the page asked for the next channel's thumbnail after 150 ms, which is now the usual case. It waits 0.8 s instead.
+An edge closes a page's idle connection after 5 s, which would have undone the prefetch, so the 204 of `swipe=connect` restores the long timeout.
