@@ -13,7 +13,7 @@ import (
 
 const (
 	// usageTimeout is how long the end of a broadcast waits for its recording to be complete. It is below standbyDelay.
-	usageTimeout      = 4 * time.Second
+	usageTimeout      = 8 * time.Second
 	usagePollInterval = 200 * time.Millisecond
 )
 

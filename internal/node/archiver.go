@@ -37,7 +37,6 @@ func (r *archiverRole) setUp(node *Node) error {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
 	channels, broadcasts := metadata.NewChannels(node.etcd), replication.NewBroadcasts(node.etcd)
-	broadcasts.OmitsValues = true
 	node.addCache(channels)
 	node.addCache(broadcasts)
 	describeChannel := func(entry metadata.Entry[metadata.Channel]) archive.Channel {
@@ -53,11 +52,11 @@ func (r *archiverRole) setUp(node *Node) error {
 		},
 		// The archiver keeps the payloads that it needs, so the windows keep only the newest.
 		Watch: node.addFanout(fanout.Config{MemoryBudget: 1}).Watch,
-		ListBroadcasting: func() (names []string) {
+		ListBroadcasts: func() (listed []archiver.Broadcast) {
 			for _, entry := range broadcasts.ListCached() {
-				names = append(names, entry.Key)
+				listed = append(listed, archiver.Broadcast{ChannelName: entry.Key})
 			}
-			return names
+			return listed
 		},
 		FindChannel: func(name string) archive.Channel { return describeChannel(channels.Cached(name)) },
 		ListChannels: func() (described []archive.Channel, isCurrent bool) {

@@ -6,8 +6,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,8 +31,8 @@ type Config struct {
 	MeasureSpoolLimit func(spooledSize int64) int64
 	// Watch is fanout.Node.Watch.
 	Watch func(channelName string, onChange func(fanout.View)) (cancel func())
-	// ListBroadcasting returns the names of the channels that have a writer.
-	ListBroadcasting func() []string
+	// ListBroadcasts returns the channels that have a writer.
+	ListBroadcasts func() []Broadcast
 	// FindChannel returns the ID 0 for a name that has no channel.
 	FindChannel func(channelName string) archive.Channel
 	// ListChannels returns all channels, and whether etcd has lately confirmed them.
@@ -42,6 +40,11 @@ type Config struct {
 	GetAudience  func(channelName string) Audience
 	Logger       *slog.Logger
 	Registerer   prometheus.Registerer
+}
+
+// Broadcast names a channel that has a writer, and the writer's region.
+type Broadcast struct {
+	ChannelName, Region string
 }
 
 // Archiver records the channels that are assigned to its node.
@@ -59,6 +62,10 @@ type Archiver struct {
 	tasks          sync.WaitGroup
 	isDraining     atomic.Bool
 	isStoreChecked atomic.Bool
+	// isStandby has an entry for each channel ID that this node records.
+	isStandby atomic.Pointer[map[uint64]bool]
+	// hasNewReview tells the janitor that an upload has scheduled a review.
+	hasNewReview atomic.Bool
 
 	mutex     sync.Mutex
 	uploaders map[archive.RecordingID]*uploader
@@ -71,6 +78,7 @@ func New(ctx context.Context, config Config) (a *Archiver, err error) {
 		warnings: rate.Sometimes{Interval: time.Second}, uploaders: map[archive.RecordingID]*uploader{},
 	}
 	a.metrics = newMetrics(a)
+	a.isStandby.Store(new(map[uint64]bool))
 	if a.loaded, err = a.spool.loadEntries(ctx, a.reportCorruption); err != nil {
 		return nil, fmt.Errorf("load the spool: %w", err)
 	}
@@ -96,20 +104,25 @@ func (a *Archiver) Run(ctx context.Context) {
 	}
 	a.loaded = nil
 	a.tasks.Go(func() { (&janitor{Archiver: a, applied: map[uint64]archive.Channel{}}).run(ctx) })
-	stops := map[string]context.CancelFunc{}
+	assignments, stops := new(assigner), map[string]context.CancelFunc{}
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, pollInterval) {
-		assigned, candidates := map[string]bool{}, a.listCandidates(true)
-		for _, name := range a.ListBroadcasting() {
-			// The recorder of a deleted channel continues to the broadcast's end.
-			channelID := a.FindChannel(name).ID
-			if assigned[name] = channelID == 0 && stops[name] != nil || channelID != 0 && a.isAssigned(channelID, candidates); assigned[name] && stops[name] == nil {
-				recorderContext, stop := context.WithCancel(ctx)
-				stops[name] = stop
-				a.tasks.Go(func() { a.recordChannel(recorderContext, name) })
+		assignments.setNodes(a.Self, a.Directory.ListNodes(topology.RoleArchiver))
+		isAssigned, isStandby := map[string]bool{}, map[uint64]bool{}
+		for _, broadcast := range a.ListBroadcasts() {
+			name, channelID := broadcast.ChannelName, a.FindChannel(broadcast.ChannelName).ID
+			if channelID == 0 { // The recorder of a deleted channel continues to the broadcast's end.
+				isAssigned[name] = true
+			} else if assigned := assignments.assign(channelID, broadcast.Region); assigned != unassigned {
+				if isAssigned[name], isStandby[channelID] = true, assigned == standby; stops[name] == nil {
+					recorderContext, stop := context.WithCancel(ctx)
+					stops[name] = stop
+					a.tasks.Go(func() { a.recordChannel(recorderContext, name) })
+				}
 			}
 		}
+		a.isStandby.Store(&isStandby)
 		for name, stop := range stops {
-			if !assigned[name] {
+			if !isAssigned[name] {
 				stop()
 				delete(stops, name)
 			}
@@ -126,37 +139,8 @@ func (a *Archiver) Drain(ctx context.Context) {
 	}
 }
 
-// listCandidates returns the archivers that take work. If includesSelf, this node is one although it drains or has lost its registration.
-func (a *Archiver) listCandidates(includesSelf bool) []topology.Node {
-	candidates := slices.DeleteFunc(slices.Clone(a.Directory.ListNodes(topology.RoleArchiver)), func(node topology.Node) bool {
-		return node.IsDraining || includesSelf && node.Name == a.Self.Name
-	})
-	if includesSelf || len(candidates) == 0 {
-		candidates = append(candidates, a.Self)
-	}
-	return candidates
-}
-
-func formatRankKey(channelID uint64) string { return strconv.FormatUint(channelID, 16) }
-
-// isAssigned reports whether this node is the channel's first archiver, or the next one that shares the fewest failure domains with it.
-func (a *Archiver) isAssigned(channelID uint64, candidates []topology.Node) bool {
-	ranked := topology.RankNodes(formatRankKey(channelID), candidates)
-	if ranked[0].Name == a.Self.Name {
-		return true
-	}
-	second := slices.IndexFunc(ranked, func(node topology.Node) bool { return node.Zone != ranked[0].Zone })
-	if second < 0 {
-		second = slices.IndexFunc(ranked, func(node topology.Node) bool { return node.Machine != ranked[0].Machine })
-	}
-	return ranked[max(second, 1)].Name == a.Self.Name
-}
-
+// isPrimary reports whether this node uploads a channel's chunks at once. Without a broadcast, no archiver does.
 func (a *Archiver) isPrimary(channelID uint64) bool {
-	return a.isFirstOf(a.listCandidates(false), channelID)
-}
-
-func (a *Archiver) isFirstOf(candidates []topology.Node, channelID uint64) bool {
-	return slices.ContainsFunc(candidates, func(node topology.Node) bool { return node.Name == a.Self.Name }) &&
-		topology.IsRankedFirst(formatRankKey(channelID), a.Self.Name, candidates, 1)
+	isStandby, isAssigned := (*a.isStandby.Load())[channelID]
+	return isAssigned && !isStandby
 }

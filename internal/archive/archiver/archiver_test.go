@@ -19,7 +19,7 @@ import (
 var seedCount = flag.Int("seeds", 12, "number of random schedules of faults")
 
 func TestRecordingFollowsTheBroadcastWithFewRequests(t *testing.T) {
-	runCluster(t, 3, func(c *testCluster) {
+	runCluster(t, 2, func(c *testCluster) {
 		c.startNodes(c.nodes...)
 		c.broadcastFor(10 * time.Second)
 		const duration = 300
@@ -28,10 +28,9 @@ func TestRecordingFollowsTheBroadcastWithFewRequests(t *testing.T) {
 			c.broadcastFor(time.Second)
 			require.Less(t, time.Since(c.readRecording().EndDate), 3500*time.Millisecond)
 		}
-		ownCount, listingCount := duration, len(c.nodes)*duration*int(time.Second)/int(janitorInterval) // Listings do not depend on the channels.
-		require.Less(t, c.store.CountRequests()-requestCount-ownCount-listingCount, duration)
+		const ownCount = duration
+		require.Less(t, c.store.CountRequests()-requestCount-ownCount, duration)
 		require.Zero(t, testutil.ToFloat64(c.nodes[1].archiver.metrics.uploadedSize))
-		require.Zero(t, testutil.ToFloat64(c.nodes[2].archiver.metrics.channelCount))
 
 		c.endBroadcast()
 		time.Sleep(200 * time.Millisecond)
@@ -205,6 +204,7 @@ func TestOnlySelectedRungsAreRecorded(t *testing.T) {
 				require.Zero(t, size)
 			} else {
 				require.Equal(t, mediatest.Ladder[1:], recording.Ladder)
+				require.Equal(t, media.RungSet(2), c.selectedRungs)
 				require.Equal(t, 50*len(c.records[0].PartPayload(1)), size)
 			}
 			require.Equal(t, 10*time.Second, recording.SumUsage().Duration)
@@ -266,18 +266,21 @@ func TestBroadcastThatVanishesIsMarkedAsInterrupted(t *testing.T) {
 	})
 }
 
-func TestEachChannelHasTwoArchiversInDifferentZones(t *testing.T) {
+func TestEachChannelHasTwoArchiversInDifferentZonesOfItsRegion(t *testing.T) {
 	var nodes []topology.Node
-	for index := range 7 {
-		nodes = append(nodes, topology.Node{Name: fmt.Sprint("archiver-", index), Zone: fmt.Sprint(index / 5)})
+	for index := range 14 {
+		nodes = append(nodes, topology.Node{Name: fmt.Sprint("archiver-", index), Region: fmt.Sprint(index / 7), Zone: fmt.Sprint(index % 7 / 5)})
 	}
 	for channelID := range uint64(100) {
-		var zones []string
+		var locations []string
+		var assignments []assignment
 		for _, node := range nodes {
-			if (&Archiver{Config: Config{Self: node}}).isAssigned(channelID, nodes) {
-				zones = append(zones, node.Zone)
+			var decider assigner
+			if decider.setNodes(node, nodes); decider.assign(channelID, "1") != unassigned {
+				locations, assignments = append(locations, node.Region+"/"+node.Zone), append(assignments, decider.assign(channelID, "1"))
 			}
 		}
-		require.Equal(t, []string{"0", "1"}, zones)
+		require.Equal(t, []string{"1/0", "1/1"}, locations)
+		require.ElementsMatch(t, []assignment{primary, standby}, assignments)
 	}
 }

@@ -65,6 +65,7 @@ type testCluster struct {
 	isAbsent      bool
 	subscriptions map[*testSubscription]bool
 	fetchCount    int
+	selectedRungs media.RungSet
 }
 
 type testNode struct {
@@ -145,7 +146,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		}
 		archiver, err := New(ctx, Config{
 			Self: node.Node, Directory: c, Archive: archive.New(store), Spool: spool, MeasureSpoolLimit: func(int64) int64 { return c.spoolLimit },
-			Watch: c.watchChannel, ListBroadcasting: c.listBroadcasting, FindChannel: func(string) archive.Channel { return c.getChannel() },
+			Watch: c.watchChannel, ListBroadcasts: c.listBroadcasts, FindChannel: func(string) archive.Channel { return c.getChannel() },
 			ListChannels: func() ([]archive.Channel, bool) { return []archive.Channel{c.getChannel()}, true },
 			GetAudience:  func(string) Audience { return Audience{ViewerCount: testViewerCount} }, Logger: slog.New(slog.DiscardHandler),
 		})
@@ -172,13 +173,13 @@ func (c *testCluster) update(change func()) {
 	change()
 }
 
-func (c *testCluster) listBroadcasting() []string {
+func (c *testCluster) listBroadcasts() []Broadcast {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isAbsent {
 		return nil
 	}
-	return []string{channelName}
+	return []Broadcast{{ChannelName: channelName}}
 }
 
 // getWriterWindow starts with a part 0.
@@ -212,7 +213,8 @@ func (c *testCluster) pushWindow(subscription *testSubscription, sent *media.Rec
 		}
 		subscription.window = append(subscription.window, record)
 	}
-	subscription.onChange(fanout.View{ChannelID: testID.ChannelID, Window: subscription.window, FetchPayload: func(_ media.RungSet, position media.Position) {
+	selectRungs := func(rungs media.RungSet) { c.update(func() { c.selectedRungs = rungs }) }
+	subscription.onChange(fanout.View{ChannelID: testID.ChannelID, Window: subscription.window, SelectRungs: selectRungs, FetchPayload: func(_ media.RungSet, position media.Position) {
 		c.update(func() {
 			if record := subscription.window.FindRecord(position); record != nil && record.Payload == nil {
 				c.fetchCount++

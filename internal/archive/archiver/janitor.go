@@ -12,11 +12,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/archive"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/transport/wait"
 )
 
 const (
-	janitorInterval = 2 * time.Second
+	// janitorInterval separates the comparisons of settings, and listingInterval the listings that find what other nodes have scheduled.
+	janitorInterval, listingInterval = 2 * time.Second, 20 * time.Second
 	// maxReviewCount bounds the concurrent reviews, each of which can hold 16 MiB.
 	maxReviewCount = 8
 	reviewTimeout  = 2 * time.Minute
@@ -26,13 +28,17 @@ const (
 	creationTimeout = time.Hour
 )
 
-// janitor applies retention to the recordings of the channels whose first archiver this node is, deleted channels included.
+// janitor applies retention to the recordings of the channels that rank this node first, deleted channels included.
 type janitor struct {
 	*Archiver
 	// channels has etcd's channels during a pass.
 	channels map[uint64]archive.Channel
 
-	appliedMutex sync.Mutex
+	assignments assigner
+
+	mutex sync.Mutex
+	// listingTime is when the next review is known to be due, or else listingInterval after the last listing.
+	listingTime time.Time
 	// applied has each channel's settings when its recordings were last known to be scheduled for them.
 	applied map[uint64]archive.Channel
 }
@@ -60,21 +66,50 @@ func (j *janitor) runPass(ctx context.Context) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(maxReviewCount)
-	candidates := j.listCandidates(false)
+	j.assignments.setNodes(j.Self, j.Directory.ListNodes(topology.RoleArchiver))
 	for _, channel := range channels {
-		if !j.isApplied(channel) && j.isFirstOf(candidates, channel.ID) {
+		if !j.isApplied(channel) && j.assignments.isJanitor(channel.ID) {
 			group.Go(func() error { return ignoreAbsence(j.syncChannel(ctx, channel.ID)) })
 		}
 	}
-	for review, err := range j.Archive.ListDueReviews(ctx, time.Now()) {
-		if err != nil {
+	now := time.Now()
+	if !j.startListing(now) {
+		return group.Wait()
+	}
+	for review, err := range j.Archive.ListDueReviews(ctx, now.Add(listingInterval)) {
+		switch {
+		case err != nil:
 			return errors.Join(err, group.Wait())
-		}
-		if j.isFirstOf(candidates, review.ID.ChannelID) {
+		case !j.assignments.isJanitor(review.ID.ChannelID):
+		case review.DueSeconds > now.Unix():
+			j.expectReview(review)
+		default:
 			group.Go(func() error { return j.reviewRecording(ctx, review) })
 		}
 	}
 	return group.Wait()
+}
+
+func (j *janitor) startListing(now time.Time) (isDue bool) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if isDue = j.hasNewReview.Swap(false) || !now.Before(j.listingTime); isDue {
+		j.listingTime = now.Add(listingInterval)
+	}
+	return isDue
+}
+
+func (j *janitor) expectReview(review archive.Review) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if dueTime := time.Unix(review.DueSeconds, 0); dueTime.Before(j.listingTime) {
+		j.listingTime = dueTime
+	}
+}
+
+func (j *janitor) scheduleReview(ctx context.Context, review archive.Review) error {
+	j.expectReview(review)
+	return j.Archive.ScheduleReview(ctx, review)
 }
 
 func ignoreAbsence(_ archive.Channel, err error) error {
@@ -85,8 +120,8 @@ func ignoreAbsence(_ archive.Channel, err error) error {
 }
 
 func (j *janitor) isApplied(channel archive.Channel) bool {
-	j.appliedMutex.Lock()
-	defer j.appliedMutex.Unlock()
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
 	return reflect.DeepEqual(j.applied[channel.ID], channel)
 }
 
@@ -101,7 +136,7 @@ func (j *janitor) syncChannel(ctx context.Context, channelID uint64) (archive.Ch
 	if err == nil && !reflect.DeepEqual(stored, current) {
 		for id, err := range j.Archive.ListBroadcasts(ctx, channelID, nil) {
 			if err == nil {
-				err = j.Archive.ScheduleReview(ctx, archive.Review{ID: id, DueSeconds: time.Now().Unix() + 1})
+				err = j.scheduleReview(ctx, archive.Review{ID: id, DueSeconds: time.Now().Unix() + 1})
 			}
 			if err != nil {
 				return current, err
@@ -111,8 +146,8 @@ func (j *janitor) syncChannel(ctx context.Context, channelID uint64) (archive.Ch
 			return current, err
 		}
 	}
-	j.appliedMutex.Lock()
-	defer j.appliedMutex.Unlock()
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
 	j.applied[channelID] = current
 	return current, nil
 }
@@ -129,7 +164,7 @@ func (j *janitor) reviewRecording(ctx context.Context, review archive.Review) er
 		dueDate, err = j.applyRetention(ctx, recording)
 	}
 	if err == nil && !dueDate.IsZero() {
-		err = j.Archive.ScheduleReview(ctx, archive.Review{ID: review.ID, DueSeconds: max(dueDate.Unix(), review.DueSeconds) + 1})
+		err = j.scheduleReview(ctx, archive.Review{ID: review.ID, DueSeconds: max(dueDate.Unix(), review.DueSeconds) + 1})
 	}
 	if err != nil {
 		return fmt.Errorf("recording %v: %w", review.ID, err)
@@ -161,7 +196,7 @@ func (j *janitor) isInterrupted(ctx context.Context, recording *archive.Recordin
 	if recording.IsEnded || time.Since(recording.EndDate) < interruptionDelay || time.Since(j.findOldestChunkTime()) > gapDelay {
 		return false, nil
 	}
-	if j.FindChannel(channelName).ID != recording.ID.ChannelID || !slices.Contains(j.ListBroadcasting(), channelName) {
+	if j.FindChannel(channelName).ID != recording.ID.ChannelID || !slices.ContainsFunc(j.ListBroadcasts(), func(broadcast Broadcast) bool { return broadcast.ChannelName == channelName }) {
 		return true, nil
 	}
 	for newest, err := range j.Archive.ListBroadcasts(ctx, recording.ID.ChannelID, nil) {

@@ -35,6 +35,8 @@ type recorder struct {
 	open       chunk
 	flushTime  time.Time
 	hasResumed bool
+	// selectedRungs are those that the subscription was last told to take. It is nil before that.
+	selectedRungs *media.RungSet
 }
 
 // recordChannel runs until ctx ends.
@@ -97,6 +99,12 @@ func (r *recorder) takeSegments(ctx context.Context) {
 		return r.findChannel(channelID).Settings.SelectRecordedRungs(ladder)
 	})
 	r.mutex.Unlock()
+	if last := view.Window.Last(); last != nil {
+		if rungs := r.findChannel(view.ChannelID).Settings.SelectRecordedRungs(last.Ladder); r.selectedRungs == nil || rungs != *r.selectedRungs {
+			view.SelectRungs(rungs)
+			r.selectedRungs = &rungs
+		}
+	}
 	for _, request := range requests {
 		view.FetchPayload(request.rungs, request.position)
 	}

@@ -239,6 +239,9 @@ func (u *uploader) appendChunk(ctx context.Context, entry *spoolEntry, buffer []
 		u.progressAt = u.readAt
 		return nil
 	}
+	if u.recording.Revision == 1 {
+		u.hasNewReview.Store(true)
+	}
 	u.metrics.uploadedSize.Add(float64(entry.size))
 	if count := u.recording.MissingSegmentCount - missingCount; count > 0 {
 		u.metrics.missingSegmentCount.Add(float64(count))

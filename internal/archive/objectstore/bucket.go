@@ -105,12 +105,8 @@ func (b *bucketStore) OpenRange(ctx context.Context, key string, offset, size in
 
 // Put sends no digest, which would cost more CPU time than the rest of an archiver. Readers verify the index's checksums.
 func (b *bucketStore) Put(ctx context.Context, key string, slices ...[]byte) error {
-	var size int64
-	for _, slice := range slices {
-		size += int64(len(slice))
-	}
 	body := append(net.Buffers(nil), slices...)
-	_, err := b.client.PutObject(ctx, b.bucket, b.prefix+key, &body, size, "", "", minio.PutObjectOptions{DisableContentSha256: true})
+	_, err := b.client.PutObject(ctx, b.bucket, b.prefix+key, &body, measureSize(slices), "", "", minio.PutObjectOptions{DisableContentSha256: true})
 	return b.convertError(key, err)
 }
 

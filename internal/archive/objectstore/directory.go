@@ -24,6 +24,10 @@ const (
 	// TemporaryPrefix starts the name of a file that is being written. List returns such files, so that their owner can delete those
 	// that a crash has left.
 	TemporaryPrefix = "~"
+	// maxReservedSize is the free space that Put leaves, unless a tenth of the file system is less. Origins may share the disk.
+	maxReservedSize = 4 << 30
+	// maxUnreservedSize is that of the largest object that may use the reserved space, as those must that record a deletion.
+	maxUnreservedSize = 32 << 10
 )
 
 // directoryStore has one file per object.
@@ -61,6 +65,13 @@ func (d *directoryStore) OpenRange(_ context.Context, key string, offset, size i
 
 func (d *directoryStore) Put(_ context.Context, key string, slices ...[]byte) error {
 	path := d.getPath(key)
+	var usage syscall.Statfs_t
+	if size := measureSize(slices); size > maxUnreservedSize && syscall.Statfs(d.root, &usage) == nil { // A write reports any other failure.
+		blockSize := uint64(usage.Bsize)
+		if reservedSize := min(usage.Blocks*blockSize/10, maxReservedSize); usage.Bavail*blockSize < reservedSize+uint64(size) {
+			return fmt.Errorf("write %s: the last %d MiB are left to others: %w", path, reservedSize>>20, syscall.ENOSPC)
+		}
+	}
 	return writeAtomically(path, slices, func(temporaryPath string) error { return os.Rename(temporaryPath, path) })
 }
 

@@ -81,3 +81,10 @@ func CheckConditionalWrites(ctx context.Context, store Store, key string) error 
 	}
 	return nil
 }
+
+func measureSize(slices [][]byte) (size int64) {
+	for _, slice := range slices {
+		size += int64(len(slice))
+	}
+	return size
+}

@@ -148,7 +148,8 @@ func (a Auditor) auditRung(ctx context.Context, baseURL string, replay history.R
 	}
 	for _, segment := range playlist.Segments {
 		reported := replay
-		if reported.IsGap = segment.IsGap; !segment.IsGap {
+		// A replay lists another rung where this one has a gap.
+		if reported.IsGap = segment.IsGap || path.Dir(segment.URI) != replay.Rung; !reported.IsGap {
 			if reported.Parts, err = fetchParts(ctx, variant, segment.URI); err != nil {
 				return err
 			}

@@ -133,6 +133,7 @@ func (c Config) listCommonPreparations() []jobs.Job {
 		c.newScriptJob("prepare/examples", 0, "cd web/examples && npm ci --no-audit --no-fund --ignore-scripts"),
 		// Isolated jobs cannot download the dependencies of the earlier releases that they build.
 		c.newScriptJob("prepare/modules", 0, ".ci/install modules"),
+		c.newScriptJob("prepare/seaweedfs", 0, ".ci/install seaweedfs"),
 	}
 }
 
