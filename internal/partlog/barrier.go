@@ -21,8 +21,10 @@ type barrierState struct {
 	// omittedAt is the last time at which a suspended writer has omitted a round. Silence before it says nothing about the members.
 	omittedAt time.Duration
 	// idleAt is omittedAt, or a later time until which a quorum was covered.
-	idleAt   time.Duration
-	barriers []barrier
+	idleAt time.Duration
+	// wasCovered is the result of updateCoverage at the last tick.
+	wasCovered bool
+	barriers   []barrier
 	// barrierAt is the arrival of the last barrier.
 	barrierAt time.Duration
 	referrals recurringCondition
@@ -112,6 +114,7 @@ func (w *Writer) isNewestServedUnlisted() bool {
 }
 
 func (w *Writer) startRound() {
+	w.updateCoverage()
 	w.round++
 	w.probedAt = w.node.readClock()
 	status, viewerCount := w.probeStatus(), w.channel.roundViewerCount()
@@ -152,10 +155,10 @@ func (w *Writer) tickBarriers() {
 		expiredCount++
 	}
 	w.failBarriers(expiredCount)
-	switch {
+	switch w.wasCovered = w.updateCoverage(); {
 	case w.mayOmitRound():
 		w.idleAt, w.omittedAt = now, now
-	case !w.isSuspended && w.updateCoverage():
+	case w.wasCovered:
 		if w.isCoveredRoundDue() {
 			w.startRound()
 		}

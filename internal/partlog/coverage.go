@@ -12,7 +12,7 @@ const coveredProbeInterval = probeInterval * 7 / 2
 
 // updateCoverage reports whether every member has confirmed the last round, and has kept answering other requests.
 func (w *Writer) updateCoverage() (isCovered bool) {
-	if w.isFrozen() || w.channel.state.IsClosing || len(w.followers) != len(w.channel.state.Members) {
+	if w.isSuspended || w.isFrozen() || w.channel.state.IsClosing || len(w.followers) != len(w.channel.state.Members) {
 		return false
 	}
 	n := w.node
@@ -33,6 +33,13 @@ func (w *Writer) updateCoverage() (isCovered bool) {
 	coveredAt := time.Duration(w.selectQuorumValue(func(f *follower) uint64 { return uint64(f.coveredAt) }))
 	w.idleAt = max(w.idleAt, min(coveredAt, w.findLeaseEnd()))
 	return isCovered
+}
+
+// canSkipTick reports whether the writer was covered at its last tick, and has nothing to do until its node probes again.
+func (w *Writer) canSkipTick() bool {
+	c := w.channel
+	return w.wasCovered && w.node.probedAt != w.node.tickedAt && len(w.queue) == 0 && len(w.barriers) == 0 &&
+		c.takeover == nil && len(c.acquisitions) == 0 && !c.state.IsClosing && !w.node.isDraining
 }
 
 // isCoveredRoundDue reports whether a covered writer must probe: for its lease, or for a member that no other has probed in this tick.

@@ -47,7 +47,7 @@ func (c *channel) reportReferral() {
 
 func (w *Writer) handleReferral() {
 	// A writer without a record or a quorum passes no barrier, and one without CPU time passes them late, however well it is connected.
-	if w.lastCommitted == nil || w.probeStatus() != StatusOK || w.getQueueDelay() > 0 {
+	if w.updateCoverage(); w.lastCommitted == nil || w.probeStatus() != StatusOK || w.getQueueDelay() > 0 {
 		return
 	}
 	now := w.node.readClock()

@@ -23,20 +23,22 @@ func (w *Writer) assessMember(member Member) Health {
 // maintainWriters makes the urgent changes that the budget allows, and at most one other.
 func (n *Node) maintainWriters() {
 	now := n.readClock()
-	isMaintenanceDue := now-n.maintainedAt >= probeInterval && n.areStatesFresh() && !n.isolation.hasLasted(0, now) &&
+	isMaintenanceDue := n.probedAt == n.tickedAt && n.areStatesFresh() && !n.isolation.hasLasted(0, now) &&
 		n.saturation.delay < busyDelay && !n.shedding.hasQueuedTakeovers
-	if isMaintenanceDue {
-		n.maintainedAt = now
-	}
 	start, channelCount := n.maintenanceIndex, len(n.activeChannels)
 	for offset := range channelCount {
 		index := (start + 1 + offset) % channelCount
 		w := n.activeChannels[index].writer
-		if w == nil || w.channel.takeover != nil || now-w.changedAt < suspicionTimeout {
+		if w == nil || w.channel.takeover != nil || w.canSkipTick() || now-w.changedAt < suspicionTimeout {
 			continue
 		}
+		w.updateCoverage()
 		level, isDue := w.selectPriority()
-		if !isDue || level != priorityUrgent && !isMaintenanceDue || !n.budget.allows(level, now) || !w.changeMembers(level) {
+		if !isDue || level != priorityUrgent && !isMaintenanceDue || !n.budget.allows(level, now) {
+			continue
+		}
+		if !w.changeMembers(level) {
+			w.placedAt = now
 			continue
 		}
 		w.changedAt = now
@@ -80,7 +82,7 @@ func (w *Writer) selectPriority() (level priority, isDue bool) {
 		return priorityUrgent, true
 	}
 	// A generation that starts between two records delays neither, and sends none again.
-	return level, isDue && (level == priorityRepair || w.uncommittedCount() == 0 && !n.isOverloaded() && n.GetQueueDelay() == 0 &&
+	return level, isDue && (level == priorityRepair || w.uncommittedCount() == 0 && n.tickedAt-w.placedAt >= 2*pingInterval && !n.isOverloaded() && n.GetQueueDelay() == 0 &&
 		!n.congestion.slowCommits.hasLasted(0, n.readClock()))
 }
 

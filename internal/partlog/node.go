@@ -74,7 +74,7 @@ type Node struct {
 	shedding    shedding
 	tickedAt    time.Duration
 	pingedAt    time.Duration
-	// probedAt is the last tick at which covered writers could probe.
+	// probedAt is the last tick at which covered writers could probe, and optional changes were due.
 	probedAt time.Duration
 	// answeredPingAt is when the newest ping that any peer has answered was sent.
 	answeredPingAt time.Duration
@@ -84,7 +84,6 @@ type Node struct {
 	// copyWriteSize is the sum of calculateFetchSize over the repairs' writes that are in progress.
 	copyWriteSize    int
 	budget           changeBudget
-	maintainedAt     time.Duration
 	maintenanceIndex int
 }
 
@@ -127,10 +126,12 @@ func (n *Node) Tick() {
 	n.maintainWriters()
 	n.admitTakeovers()
 	for _, c := range n.activeChannels {
-		if c.writer != nil {
+		if c.writer == nil {
+			c.advance()
+		} else if !c.writer.canSkipTick() {
 			c.writer.tick()
+			c.advance()
 		}
-		c.advance()
 		if c.repair != nil {
 			c.repair.tick()
 		}

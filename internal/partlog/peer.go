@@ -129,7 +129,7 @@ func (n *Node) selectMonitoredPeers() {
 // ObserveDisconnection reports that the connection to a node failed or was refused. It only shortens timeouts.
 func (n *Node) ObserveDisconnection(nodeName string) {
 	if p := n.peersByName[nodeName]; p != nil && !p.isDisconnected {
-		p.isDisconnected = true
+		p.isDisconnected, n.probedAt = true, 0 // No writer may skip the next tick.
 		n.sendPing(p)
 		n.detectMassFailure()
 	}

@@ -202,6 +202,7 @@ func (w *Writer) mayShareDelay() bool {
 
 // measureQuorumSilence returns the part of the time since the last confirmed round that is evidence of a fault.
 func (w *Writer) measureQuorumSilence() time.Duration {
+	w.updateCoverage()
 	silence := w.node.measureSilence(max(w.confirmedAt, w.idleAt))
 	if silence > suspicionTimeout && w.isWaitingForCPU() {
 		return 0

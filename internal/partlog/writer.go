@@ -88,6 +88,8 @@ type Writer struct {
 	// changedAt is the time of the last attempt to change the members.
 	changedAt time.Duration
 	closingAt time.Duration
+	// placedAt is the last time at which no other members were better.
+	placedAt time.Duration
 	// viewedAt is when a barrier last reported a viewer.
 	viewedAt time.Duration
 }

@@ -25,13 +25,10 @@ func ChannelCapacity(memoryBudget int) int {
 	return memoryBudget / minChannelMemory
 }
 
-// evictPlayedPayloads drops each payload that reaches the age of playedSegmentCount at an edge, or that a confirmed
-// edge no longer needs at a relay. One that a late viewer has fetched again stays, so that no client can make the node
-// fetch it more than twice.
+// evictPlayedPayloads drops each payload that reaches the age of playedSegmentCount at an edge or at the root, whose
+// stores have it, or that a confirmed edge no longer needs at a relay. One that a late viewer has fetched again stays, so that
+// no client can make the node fetch it more than twice.
 func (t *tree) evictPlayedPayloads(state *channel) {
-	if t.isRoot() {
-		return
-	}
 	window, index := state.window, len(state.window)-1
 	keptTicks := int64(playedSegmentCount * window.Last().TargetDuration * media.Timescale)
 	if t.self.Role == topology.RoleRelay {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/media"
 	"vaselka/internal/transport/wire"
 )
 
@@ -55,7 +56,12 @@ func (c *simulatedConnection) send(sent message) {
 	}
 	c.transmit(0, c.child, c.parent, sent, func(received message) {
 		if received.messageType != typeBarrierRequest || !c.parent.tree.isRoot() {
-			c.parent.tree.handleChildMessage(s.now, toChild, received)
+			tree := &c.parent.tree
+			tree.handleChildMessage(s.now, toChild, received)
+			// The root's stores supply the payloads that it has dropped.
+			if missing := tree.findMissingRecord(received.channel, received.payload); tree.isRoot() && missing != nil && !tree.channels[received.channel].lastPlayed.IsBefore(missing.Position) {
+				tree.addRecords(tree.channels[received.channel], []*media.Record{s.log.Records[missing.Index]}, false)
+			}
 			return
 		}
 		c.parent.receivedBarrierCount++

@@ -125,7 +125,8 @@ func (o observer) OnHistoryLoaded(log *partlog.Writer, records []*media.Record) 
 	o.sink.Backfill(log.Channel, records)
 	writer := o.writers[log]
 	for _, record := range records {
-		if newest := writer.NewestLoaded(); record.Kind != media.KindEnd && (newest == nil || newest.IsBefore(record.Position)) {
+		isOwn := record.Timeline == writer.Timeline && record.Index >= writer.FirstIndex()
+		if newest := writer.NewestLoaded(); !isOwn && record.Kind != media.KindEnd && (newest == nil || newest.IsBefore(record.Position)) {
 			writer.newestLoaded.Store(new(record.Header))
 		}
 	}

@@ -17,7 +17,7 @@ func (s *Service) sampleQueueDelay(ctx context.Context) {
 		timerDelay := startedAt.Sub(sleptAt) - partlog.TickInterval
 		go func() { // The next sample must not wait for this one, or a long delay would be known late.
 			runtime.Gosched() // A new goroutine runs before those that were waiting.
-			s.post(func() {
+			s.run(func() {
 				delay := time.Since(startedAt)
 				s.metrics.queueSeconds.Observe(delay.Seconds())
 				s.node.ObserveQueueDelay(timerDelay, delay)
