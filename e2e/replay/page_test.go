@@ -62,6 +62,7 @@ func TestWatchPageReplaysAnEndedShow(t *testing.T) {
 		(playback.getCues().length || deals.querySelector("[role=timer]") ? " on offer" : "")`)
 	clickAt(t, page, "replay-button", 0.5)
 	harness.WaitForText(t, page, "state", "REPLAY")
+	harness.WaitForScript(t, page, `document.activeElement.id === "seek-bar"`)
 	harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility()`)
 	checkShownIndexes(t, page, expected)
 
@@ -107,7 +108,13 @@ func TestWatchPageReplaysAnEndedShow(t *testing.T) {
 	nextDealIndex := map[bool]float64{true: 1.5 * frameRate, false: 12 * frameRate}[harness.EvaluateScript[bool](t, page, "readIndex() < 38")]
 	assert.InDelta(t, nextDealIndex, waitForSeek(t, page, func() { pressKey(t, page, "PageDown") }), 1)
 	clickAt(t, page, "live-button", 0.5)
-	harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility() && deals.innerText === ""`)
+	harness.WaitForScript(t, page, `document.activeElement.id === "replay-button" && deals.innerText === ""`)
+
+	require.NoError(t, page.Navigate(t.Context(), fmt.Sprintf("%s/watch/shop?broadcast=%v&date=%s", s.cluster.PlaybackURL, s.id.BroadcastID, s.formatDate(12))))
+	harness.WaitForText(t, page, "deals", "scarf")
+	harness.WaitForText(t, page, "position", "/ 0:15")
+	require.NoError(t, page.Navigate(t.Context(), s.cluster.PlaybackURL+"/watch/shop?broadcast=00000000000000ff"))
+	harness.WaitForText(t, page, "notice", "not available")
 }
 
 // Chromium's own HLS client stands for that of an older iPhone.

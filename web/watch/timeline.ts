@@ -14,6 +14,7 @@ const maxRetryCount = 3;
 const retryDelayMs = 2500;
 /** A position this near to the end of a running show means live. */
 const liveMarginMs = 5000;
+const noticeDurationMs = 8000;
 const keyStepMs = 10_000;
 /** A seek by keyboard waits this long for the next key. */
 const keyDelayMs = 300;
@@ -22,6 +23,8 @@ const snapPixels = 8;
 const thumbPixels = 16;
 
 export class Timeline {
+  /** What the page tells the viewer besides the player's state, or "". */
+  notice = "";
   #player;
   #bar = getElement("seek-bar") as HTMLInputElement;
   #image = getElement("preview-image") as HTMLImageElement;
@@ -40,7 +43,13 @@ export class Timeline {
   /** A drag may have begun before this module was loaded. */
   #isDragging = this.#bar.valueAsNumber < 1;
   #keyTimer?: number;
+  /** The thumbnail to show, and the one that was requested last. */
   #imageURL = "";
+  #requestedImageURL = "";
+  /** The player has yet to accept a seek. */
+  #isSeekPending = false;
+  /** The viewer has used a button that disappears. */
+  #needsFocus = false;
 
   constructor(player: PlayerBase) {
     this.#player = player;
@@ -56,17 +65,17 @@ export class Timeline {
     bar.onkeydown = (event) => this.#handleKey(event);
     this.#image.onload = this.#image.onerror = () => {
       this.#image.hidden = this.#image.naturalWidth === 0;
-      if (this.#image.src !== this.#imageURL) this.#image.src = this.#imageURL;
+      this.#requestImage();
     };
     getElement("previous-deal-button").onclick = () => this.#seekToDeal(-1);
     getElement("next-deal-button").onclick = () => this.#seekToDeal(1);
     getElement("live-button").onclick = () => {
       player.returnToLive();
-      bar.focus();
+      this.#needsFocus = true;
     };
     getElement("replay-button").onclick = () => {
       this.#seek(this.#recording!.startDate);
-      bar.focus();
+      this.#needsFocus = true;
     };
   }
 
@@ -89,6 +98,17 @@ export class Timeline {
     if (!this.#recording) await this.#request;
   }
 
+  /** Plays the moment that the page's URL names. The default is the start of the newest broadcast. */
+  async followLink(date: string | undefined, broadcastID: string | undefined): Promise<void> {
+    try {
+      // The plus sign of a zone that was not percent-encoded arrives as a space.
+      await this.#player.seek(date?.replace(" ", "+") ?? 0, broadcastID);
+    } catch {
+      this.notice = "The recording in this link is not available.";
+      setTimeout(() => (this.notice = ""), noticeDurationMs);
+    }
+  }
+
   /** Seeks to the bar's value, which may have been set before the recording was known. */
   async seekToValue(): Promise<void> {
     const fraction = this.#bar.valueAsNumber;
@@ -105,10 +125,15 @@ export class Timeline {
       if (isOver) void this.refresh();
     }
     if ((isReplay && state !== "paused" && !this.#recording?.isEnded) || (this.#isAbsent && this.#retryCount <= maxRetryCount)) void this.refresh();
-    if (!isSeeking && !this.#keyTimer && !this.#isDragging) this.#chosenDate = undefined;
+    if (!isSeeking && !this.#isSeekPending && !this.#keyTimer && !this.#isDragging) this.#chosenDate = undefined;
     getElement("timeline").hidden = !isReplay && (this.#isAbsent || isOver || state === "missing" || state === "refused");
     getElement("replay-button").hidden = !isOver || !this.#recording;
     getElement("replay-controls").hidden = !isReplay;
+    if (this.#needsFocus && state !== "connecting" && !this.#isSeekPending) {
+      const successor = getElement(isOver ? "replay-button" : "seek-bar");
+      successor.focus();
+      this.#needsFocus = document.activeElement !== successor && !this.#isAbsent;
+    }
     const recording = this.#recording;
     if (!recording) return;
     const [date, durationMs] = [this.#getDate(), this.#getEndDate() - recording.startDate];
@@ -179,7 +204,11 @@ export class Timeline {
     setText("preview-title", marker?.title ?? "");
     // One image loads at a time, so that a drag across the bar does not delay the seek that ends it.
     this.#imageURL = recording.getThumbnailURL(marker?.date ?? roundThumbnailDate(recording, date));
-    if (this.#image.complete && this.#image.src !== this.#imageURL) this.#image.src = this.#imageURL;
+    if (this.#image.complete) this.#requestImage();
+  }
+
+  #requestImage(): void {
+    if (this.#requestedImageURL !== this.#imageURL) this.#image.src = this.#requestedImageURL = this.#imageURL;
   }
 
   #handleKey(event: KeyboardEvent): void {
@@ -211,8 +240,9 @@ export class Timeline {
     this.#showPreview(undefined);
     if (date === undefined || !this.#recording) return;
     this.#chosenDate = date;
-    if (this.#meansLive(date)) this.#player.returnToLive();
-    else this.#player.seek(date).catch(() => this.#adoptRecording(undefined));
+    this.#isSeekPending = !this.#meansLive(date);
+    if (this.#isSeekPending) this.#player.seek(date).catch(() => this.#adoptRecording(undefined)).finally(() => (this.#isSeekPending = false));
+    else this.#player.returnToLive();
     this.render();
   }
 }

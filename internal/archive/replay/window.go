@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"slices"
@@ -65,6 +66,10 @@ type windowRung struct {
 	Codecs  string `json:"codecs"`
 	// InitSection saves a seek one request.
 	InitSection []byte `json:"initSection"`
+}
+
+func (r windowRung) isEqual(other windowRung) bool {
+	return r.Name == other.Name && r.Bitrate == other.Bitrate && bytes.Equal(r.InitSection, other.InitSection)
 }
 
 type windowCue struct {
@@ -192,21 +197,18 @@ func buildWindow(ctx context.Context, recording *archive.Recording, firstNumber,
 // addSegment takes nil as the previous segment of the recording's first.
 func (w *window) addSegment(segment, previous *archive.Segment) {
 	ladder := segment.Format.Ladder
-	if len(w.Formats) == 0 || segment.Format.InitID != previous.Format.InitID || !slices.Equal(ladder, previous.Format.Ladder) {
-		var rungs []windowRung
-		for _, rung := range ladder {
-			rungs = append(rungs, windowRung{rung.Name, rung.Bitrate, rung.Codecs, segment.FindInitSection(rung.Name)})
-		}
-		w.Formats = append(w.Formats, rungs)
-	}
-	sizes := make([]int, len(ladder))
+	rungs, sizes := make([]windowRung, len(ladder)), make([]int, len(ladder))
 	for index, rung := range ladder {
-		sizes[index] = segment.FindExtent(rung.Name).Size
+		rungs[index], sizes[index] = windowRung{rung.Name, rung.Bitrate, rung.Codecs, segment.FindInitSection(rung.Name)}, segment.FindExtent(rung.Name).Size
+	}
+	formatIndex := slices.IndexFunc(w.Formats, func(known []windowRung) bool { return slices.EqualFunc(known, rungs, windowRung.isEqual) })
+	if formatIndex < 0 {
+		formatIndex, w.Formats = len(w.Formats), append(w.Formats, rungs)
 	}
 	w.Segments = append(w.Segments, windowSegment{
 		Number: segment.Number, Name: string(getSegmentName(segment).appendText(nil)), Date: segment.Date.UnixMilli(), DurationMs: float64(media.TicksToDuration(segment.Duration).Microseconds()) / 1000,
 		FollowsDiscontinuity: previous != nil && segment.FollowsDiscontinuity(previous), IsDependent: !isAccessPoint(segment),
-		FormatIndex: len(w.Formats) - 1, Sizes: sizes,
+		FormatIndex: formatIndex, Sizes: sizes,
 	})
 }
 

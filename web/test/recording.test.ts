@@ -1,0 +1,55 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import type { RecordedSegment } from "../player/replay/recording.js";
+import { createPartSplitter, findStartIndex, selectRung } from "../player/replay/selection.js";
+import { findAdjacentMarker, findNearMarker, formatOffset, roundThumbnailDate } from "../watch/timeline-rules.js";
+
+function buildSegment(date: number, sizes: number[], isDependent = false): RecordedSegment {
+  return { number: 0, name: "0", date, durationMs: 1000, formatIndex: 0, sizes, isDependent };
+}
+
+test("a seek starts at the keyframe before its date, and prefers a late host's media to the gaps of the same dates", () => {
+  const segments = [buildSegment(0, [1]), buildSegment(1000, [1], true), buildSegment(2000, [0]), buildSegment(3000, [0]), buildSegment(2000, [1])];
+  assert.deepEqual([-5, 1500, 2500, 3000].map((date) => findStartIndex(segments, date)), [0, 0, 4, -1]);
+});
+
+test("the rung rises with the buffer, and changes only at a keyframe", () => {
+  const rungs = [300e3, 1400e3, 2800e3].map((bitrate) => ({ name: String(bitrate), bitrate, codecs: "", initSection: "" }));
+  const select = (segment: RecordedSegment, bufferMs: number, maxBitrate = 0, previousRungName = "") =>
+    selectRung(segment, rungs, { throughput: 4e6, bufferMs, maxBitrate, previousRungName })?.bitrate;
+  const sizes = rungs.map(({ bitrate }) => bitrate / 8);
+  assert.deepEqual([0, 1000, 9000].map((bufferMs) => select(buildSegment(0, sizes), bufferMs)), [300e3, 1400e3, 2800e3]);
+  assert.equal(select(buildSegment(0, sizes), 9000, 2e6), 1400e3);
+  assert.equal(select(buildSegment(0, [0, 0, sizes[2]]), 0), 2800e3);
+  assert.equal(select(buildSegment(0, sizes, true), 0, 0, "1400000"), 1400e3);
+  assert.equal(select(buildSegment(0, sizes, true), 0), undefined);
+});
+
+test("parts are the same wherever the chunks end", () => {
+  const buildBox = (size: number) => [0, 0, 0, size, ...Array<number>(size - 4).fill(size)];
+  const parts = [[...buildBox(12), ...buildBox(30)], [...buildBox(9), ...buildBox(8)]];
+  const data = Uint8Array.from(parts.flat());
+  for (let chunkSize = 1; chunkSize <= data.length; chunkSize++) {
+    const received: number[][] = [];
+    const addChunk = createPartSplitter(data.length, (part) => received.push([...part]));
+    for (let offset = 0; offset < data.length; offset += chunkSize) addChunk(data.subarray(offset, offset + chunkSize));
+    assert.deepEqual(received, parts);
+  }
+});
+
+test("markers and offsets", () => {
+  const markers = [10_000, 20_000].map((date) => ({ date, title: "" }));
+  assert.deepEqual([11_000, 13_000, 20_500].map((date) => findAdjacentMarker(markers, date, -1)?.date), [undefined, 10_000, 10_000]);
+  assert.deepEqual([0, 9990, 20_000].map((date) => findAdjacentMarker(markers, date, 1)?.date), [10_000, 20_000, undefined]);
+  assert.deepEqual([14_000, 16_000, 27_000].map((date) => findNearMarker(markers, date, 6500)?.date), [10_000, 20_000, undefined]);
+  assert.deepEqual([-1, 61_999, 43_200_000].map(formatOffset), ["0:00", "1:01", "12:00:00"]);
+});
+
+test("a show of any length has few thumbnails, all within it", () => {
+  for (const durationMs of [400, 45_000, 43_200_000]) {
+    const overview = { startDate: 1_799_000_000_123, endDate: 1_799_000_000_123 + durationMs, isEnded: true, markers: [] };
+    const dates = new Set(Array.from({ length: 1001 }, (_, index) => roundThumbnailDate(overview, overview.startDate + (durationMs * index) / 1000)));
+    assert.ok(dates.size <= 66 && [...dates].every((date) => date >= overview.startDate && date < overview.endDate));
+  }
+});
