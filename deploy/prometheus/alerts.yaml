@@ -197,6 +197,13 @@ groups:
         annotations:
           summary: Recordings lack segments that were broadcast. The archivers' logs name them.
 
+      - alert: VaselkaReplayUnavailable
+        expr: sum(rate(vaselka_replay_responses_total{code="503"}[2m])) / sum(rate(vaselka_replay_responses_total[2m])) > 0.05
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: Requests for recordings fail. If vaselka_replay_errors_total rises, nodes cannot read the store. Otherwise live viewers leave the edges no capacity.
+
       - alert: VaselkaNodeCertificateExpires
         expr: min(vaselka_node_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: { severity: warning }

@@ -177,3 +177,15 @@ tests:
         exp_samples:
           - { value: 1, labels: 'ALERTS{alertname="VaselkaArchiveBacklog",alertstate="firing",severity="warning"}' }
           - { value: 1, labels: 'ALERTS{alertname="VaselkaArchiveSpoolFull",alertstate="firing",instance="a1",severity="page"}' }
+
+  - name: lasting refusals of recordings warn
+    interval: 1m
+    input_series:
+      - { series: 'vaselka_replay_responses_total{code="200"}', values: 0+1000x12 }
+      - { series: 'vaselka_replay_responses_total{code="503"}', values: 0+10x5 150+100x6 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 5m, exp_samples: [] }
+      - expr: ALERTS
+        eval_time: 12m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaReplayUnavailable",alertstate="firing",severity="warning"}' }

@@ -40,13 +40,15 @@ func pressKey(t *testing.T, page *browser.Browser, key string) {
 	}
 }
 
-// waitForSeek waits until the page presents frames after a seek, and returns the index of the first.
+// waitForSeek pauses the page once it presents frames after a seek. It returns the index of the frame at the seek's time,
+// which it derives from the first of those, because a busy browser may drop some.
 func waitForSeek(t *testing.T, page browser.Page, startSeek func()) int {
 	t.Helper()
-	runScript(t, page, `globalThis.sought = undefined; video.addEventListener("seeked", () => (globalThis.sought = readIndex()), { once: true })`)
+	runScript(t, page, `globalThis.targetTime = NaN, video.addEventListener("seeking", () => (targetTime = video.currentTime), { once: true }),
+		globalThis.findFirst = () => shown.find(({ mediaTime }) => mediaTime > targetTime - 1 / 30), void (shown = [])`)
 	startSeek()
-	harness.WaitForScript(t, page, `globalThis.sought !== undefined && playback.state === "replay"`)
-	return harness.EvaluateScript[int](t, page, "sought")
+	harness.WaitForScript(t, page, `findFirst() && (playback.setPaused(true), true)`)
+	return harness.EvaluateScript[int](t, page, "findFirst().index - Math.ceil(30 * (findFirst().mediaTime - targetTime))")
 }
 
 func TestWatchPageReplaysAnEndedShow(t *testing.T) {
@@ -96,7 +98,6 @@ func TestWatchPageReplaysAnEndedShow(t *testing.T) {
 	assert.InDelta(t, 7*frameRate, waitForSeek(t, page, func() { runScript(t, page, fmt.Sprintf("playback.seek(%d)", s.getDate(5).UnixMilli())) }), 1, "a seek into a gap")
 
 	assert.Equal(t, 2, harness.EvaluateScript[int](t, page, "markers.children.length"))
-	clickAt(t, page, "pause-button", 0.5)
 	harness.WaitForText(t, page, "state", "PAUSED")
 	require.NoError(t, page.SetViewport(t.Context(), 390, 844))
 	sendMouseEvent(t, page, "mouseMoved", "seek-bar", 12.2/15, 0)
@@ -104,9 +105,11 @@ func TestWatchPageReplaysAnEndedShow(t *testing.T) {
 	harness.CheckLayouts(t, page, "replay")
 	assert.InDelta(t, 12*frameRate, waitForSeek(t, page, func() { clickAt(t, page, "seek-bar", 12.02/15) }), 1, "a click near a marker")
 	assert.Equal(t, 0, waitForSeek(t, page, func() { pressKey(t, page, "Home") }))
-	runScript(t, page, "playback.setPaused(true)")
-	nextDealIndex := map[bool]float64{true: 1.5 * frameRate, false: 12 * frameRate}[harness.EvaluateScript[bool](t, page, "readIndex() < 38")]
-	assert.InDelta(t, nextDealIndex, waitForSeek(t, page, func() { pressKey(t, page, "PageDown") }), 1)
+	expectedIndex := 1.5 * frameRate
+	if harness.EvaluateScript[bool](t, page, fmt.Sprint("playback.getStatus().captureDate + 200 >= ", s.getDate(1.5).UnixMilli())) {
+		expectedIndex = 12 * frameRate
+	}
+	assert.InDelta(t, expectedIndex, waitForSeek(t, page, func() { pressKey(t, page, "PageDown") }), 1)
 	clickAt(t, page, "live-button", 0.5)
 	harness.WaitForScript(t, page, `document.activeElement.id === "replay-button" && deals.innerText === ""`)
 

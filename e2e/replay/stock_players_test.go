@@ -44,7 +44,7 @@ const observeFramesScript = `{
 		// The picture that a canvas gets can be newer than the one that the callback names.
 		const frame = new VideoFrame(video);
 		const index = readIndex(frame);
-		if (Math.abs(frame.timestamp - 1e6 * mediaTime) < 1000) requestAnimationFrame(() => shown.push({ index, text: globalThis.describeFrame?.() }));
+		if (Math.abs(frame.timestamp - 1e6 * mediaTime) < 1000) requestAnimationFrame(() => shown.push({ index, mediaTime, text: globalThis.describeFrame?.() }));
 		frame.close();
 		observe();
 	});

@@ -1,4 +1,4 @@
-import { PlayerBase, type PlayerOptions } from "./player.js";
+import { PlayerBase } from "./player.js";
 import * as replayModule from "./replay/index.js";
 
 export type { Cue, PastCue } from "./cues.js";
@@ -8,7 +8,7 @@ export type { State, Status } from "./status.js";
 
 /** Plays Vaselka Live channels in a video element, live or from their recordings. It dispatches `statechange` when `state` changes. */
 export class Player extends PlayerBase {
-  constructor(video: HTMLVideoElement, options: PlayerOptions = {}) {
-    super(video, options, async () => replayModule);
+  protected async importReplay() {
+    return replayModule;
   }
 }

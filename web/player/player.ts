@@ -35,13 +35,12 @@ function resolveURL(reference: string): string {
 }
 
 /** The Player, without the code that plays recordings. The watch page downloads that only when it is needed. */
-export class PlayerBase extends EventTarget {
+export abstract class PlayerBase extends EventTarget {
   #video;
   /** It is #livePlayback or #replay. */
   #playback: Playback;
   #livePlayback: Playback;
   #replay?: Replay;
-  #importReplay;
   /** It ends the wait of a seek that a later command has replaced. */
   #pendingSeek = new AbortController();
   #maxBitrate = 0;
@@ -78,12 +77,11 @@ export class PlayerBase extends EventTarget {
   /** When the session started, or an edge last delivered media bytes of its channel. */
   #deliveryTime = 0;
 
-  constructor(video: HTMLVideoElement, options: PlayerOptions, importReplay: () => Promise<typeof ReplayModule>) {
+  constructor(video: HTMLVideoElement, options: PlayerOptions = {}) {
     super();
     const { signal } = this.#lifetime;
     const observer: PlaybackObserver = { fetchPlaylist: this.#fetchPlaylist, handleDelivery: () => (this.#deliveryTime = performance.now()) };
     this.#video = video;
-    this.#importReplay = importReplay;
     this.#playback = this.#livePlayback = MediaSourceClass ? new SourcePlayback(video, observer, signal) : new NativePlayback(video, observer);
     this.#activity = new Activity(video, this.#updateActivity, signal);
     this.setMaxBitrate(options.maxBitrate ?? 0);
@@ -190,6 +188,8 @@ export class PlayerBase extends EventTarget {
     return selectCues(cues, frameDate, frameDate + deadlineMs).map(({ id, attributes, isSoldOut }) => ({ id, attributes, isSoldOut }));
   }
 
+  protected abstract importReplay(): Promise<typeof ReplayModule>;
+
   #isReplay(): boolean {
     return this.#playback !== this.#livePlayback;
   }
@@ -200,7 +200,7 @@ export class PlayerBase extends EventTarget {
 
   async #loadReplay(): Promise<Replay> {
     if (!this.#url) throw new Error("the player has no channel: call load first");
-    const { createReplayPlayback } = await this.#importReplay();
+    const { createReplayPlayback } = await this.importReplay();
     return (this.#replay ??= createReplayPlayback(this.#video, this.#lifetime.signal));
   }
 

@@ -13,8 +13,15 @@ const renderIntervalMs = 250;
 const thumbnailDelayMs = 800;
 
 const video = getElement("video") as HTMLVideoElement;
-const player = new PlayerBase(video, {}, importTimeline);
-const feed = parseFeed(new URL(location.href));
+const player = new (class extends PlayerBase { importReplay = importTimeline; })(video);
+const pageURL = new URL(location.href);
+/** A link to a moment of a recording applies to one channel, so the feed's URLs must not inherit it. */
+const [linkedDate, linkedBroadcast] = ["date", "broadcast"].map((name) => {
+  const value = pageURL.searchParams.get(name) ?? undefined;
+  pageURL.searchParams.delete(name);
+  return value;
+});
+const feed = parseFeed(pageURL);
 const hasArchive = !getElement("timeline").hidden;
 let thumbnailTimer: number | undefined;
 let timeline: TimelineModule.Timeline | undefined;
@@ -62,7 +69,8 @@ function renderStatistics(): void {
 }
 
 function renderPage(): void {
-  const { label, notice = "" } = describeStatus(player.getStatus());
+  const { label, notice: stateNotice = "" } = describeStatus(player.getStatus());
+  const notice = `${timeline?.notice ?? ""} ${stateNotice}`.trim();
   getElement("state").dataset.label = label;
   setText("state", label);
   getElement("notice").hidden = !notice;
@@ -71,7 +79,7 @@ function renderPage(): void {
   getElement("sound-button").setAttribute("aria-pressed", String(!video.muted));
   renderDeals(player.getCues(), player.getPastCues());
   if (timeline) timeline.render();
-  else if (/^(ended|offline|missing|refused)$/.test(player.state)) useTimeline((timeline) => timeline.render());
+  else if (/^(replay|ended|offline|missing|refused)$/.test(player.state)) useTimeline((timeline) => timeline.render());
   if (!getElement("statistics").hidden) renderStatistics();
 }
 
@@ -119,6 +127,7 @@ function addControls(): void {
 
 function startPage(): void {
   playChannel();
+  if (linkedDate || linkedBroadcast) useTimeline((timeline) => timeline.followLink(linkedDate, linkedBroadcast));
   addControls();
   handleFrame();
   player.addEventListener("statechange", renderPage);

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -60,7 +61,7 @@ type Service struct {
 // NewService returns a service with empty caches.
 func NewService(config Config) *Service {
 	cacheSize, factory := cmp.Or(config.CacheSize, DefaultCacheSize), promauto.With(config.Registerer)
-	return &Service{
+	service := &Service{
 		archive: config.Archive, states: newCache(cacheSize/8, stateLifetime), responses: newCache(cacheSize-cacheSize/8, 0),
 		thumbnails: newThumbnailDecoder(), logger: cmp.Or(config.Logger, slog.Default()), errorLogging: rate.Sometimes{Interval: 10 * time.Second},
 		responseCount: factory.NewCounterVec(prometheus.CounterOpts{
@@ -71,6 +72,9 @@ func NewService(config Config) *Service {
 			Name: "vaselka_replay_errors_total", Help: "Requests for recordings that failed because the archive could not be read or decoded.",
 		}),
 	}
+	// A rate needs a sample from before the first refusal.
+	service.responseCount.WithLabelValues(strconv.Itoa(http.StatusServiceUnavailable))
+	return service
 }
 
 // refusal is an error that has its response.
