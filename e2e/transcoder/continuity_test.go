@@ -104,13 +104,18 @@ func TestIntactH265LacksNoReference(t *testing.T) {
 // stageArguments holds an argument that only the process of each stage has.
 var stageArguments = map[string]string{"decoder": "framecrc", "encoder": "mpjpeg", "audio encoder": "-c:a aac"}
 
-// wrapFFmpeg returns an executable that runs the given one, and a function that lists the process IDs which a stage has had.
-func wrapFFmpeg(t *testing.T, executable string) (path string, listProcessIDs func(stage string) []int) {
+func installScript(t *testing.T, text string) (path string) {
 	path = filepath.Join(t.TempDir(), "ffmpeg")
 	// A child writes the file, because a concurrent fork would inherit this process's descriptor, and make the file busy.
 	writer := exec.CommandContext(t.Context(), "install", "/dev/stdin", path)
-	writer.Stdin = strings.NewReader(fmt.Sprintf("#!/bin/sh\necho $$ \"$*\" >>\"$0.log\"\nexec %s \"$@\"\n", executable))
+	writer.Stdin = strings.NewReader(text)
 	require.NoError(t, writer.Run())
+	return path
+}
+
+// wrapFFmpeg returns an executable that runs the given one, and a function that lists the process IDs which a stage has had.
+func wrapFFmpeg(t *testing.T, executable string) (path string, listProcessIDs func(stage string) []int) {
+	path = installScript(t, fmt.Sprintf("#!/bin/sh\necho $$ \"$*\" >>\"$0.log\"\nexec %s \"$@\"\n", executable))
 	return path, func(stage string) (processIDs []int) {
 		log, err := os.ReadFile(path + ".log")
 		require.NoError(t, err)
@@ -160,6 +165,15 @@ func TestRungsAndEffortFollowTheAudienceWhileTheDecoderRuns(t *testing.T) {
 		require.Len(t, listProcessIDs("decoder"), 1)
 		require.Len(t, listProcessIDs("encoder"), 4)
 	})
+}
+
+//ci:extended the encoder must start within 0.5 s of its delay
+func TestSlowStartOfTheFirstEncoderLosesNothing(t *testing.T) {
+	t.Parallel()
+	wrapper := installScript(t, "#!/bin/sh\ncase \"$*\" in *mpjpeg*) sleep 1.5; esac\nexec ffmpeg \"$@\"\n")
+	// The whole input is written at once.
+	outputs := transcodeWithOptions(t, transcodingOptions{executable: wrapper, maxOmittedDuration: 3 * media.Timescale}, encodeCounter(t, 30, 3, x264Options))
+	require.Equal(t, listIndexes(90), outputs.decodeCounter(t))
 }
 
 func TestExitOfAnyProcessLosesNothing(t *testing.T) {

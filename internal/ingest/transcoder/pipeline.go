@@ -31,6 +31,9 @@ type pipeline struct {
 	handleResult func(*result)
 	// newestFrameTime is the start time of the newest frame that has arrived.
 	newestFrameTime atomic.Int64
+	// firstOutputTime is nil until a frame has been encoded. startsStream reports that no earlier pipeline has had an output.
+	firstOutputTime atomic.Pointer[time.Time]
+	startsStream    bool
 
 	decoder *decoder
 	// encoder is nil until the first audience. nextEncoder, unless it is nil, replaces it at the next keyframe.
@@ -48,7 +51,13 @@ type pipeline struct {
 
 func (p *Pool) newLocalRunner(work *job, reserved *reservation) (runner, error) {
 	return func(ctx context.Context, commands <-chan *command, handleResult func(*result)) error {
-		running := &pipeline{group: processGroup{pool: p}, job: work, reserved: reserved, handleResult: handleResult}
+		running := &pipeline{group: processGroup{pool: p}, job: work, reserved: reserved}
+		running.handleResult = func(output *result) {
+			if output.Kind == resultEncoded && running.firstOutputTime.Load() == nil {
+				running.firstOutputTime.Store(new(time.Now()))
+			}
+			handleResult(output)
+		}
 		group := &running.group
 		group.ctx, group.fail = context.WithCancelCause(ctx)
 		group.tasks.Go(func() { group.measureUsage(reserved) })
@@ -172,9 +181,13 @@ func (p *pipeline) encodeFrame(frame *frameCommand) error {
 	if p.encoder == nil {
 		return errNoAudience
 	} else if frame.Keyframes != nil {
-		p.keyframes = *frame.Keyframes
+		p.keyframes, p.startsStream = *frame.Keyframes, !frame.Keyframes.HasStarted
 	}
 	samples, err := p.decoder.getPicture(frame.PictureID)
+	// The start of the first processes keeps no viewer waiting, so it is no reason to skip frames or to lower the effort.
+	if startTime := cmp.Or(p.firstOutputTime.Load(), new(time.Now())); p.startsStream && frame.planTime.Before(*startTime) {
+		frame.planTime = *startTime
+	}
 	switch {
 	case err != nil:
 		return err
