@@ -305,6 +305,7 @@ func (c *Conn) send(buffers [][]byte) int {
 	size, err := c.loop.writer.send(c.descriptor, buffers)
 	if err == nil {
 		c.loop.pacer.addOutput(size, c.loop.now)
+		c.loop.window.addWrite(queuedWrite{c, c.writtenSize - int64(len(c.backlog)), size, c.loop.now})
 		return size
 	}
 	if !isTransient(err) {

@@ -244,8 +244,8 @@ func (l *Loop) pollTimeout(now time.Time) time.Duration {
 	if len(l.timers) > 0 {
 		timeout = min(timeout, l.timers[0].deadline.Sub(now))
 	}
-	if l.scheduledWrites.len() > 0 {
-		timeout = min(timeout, l.pacer.calculateDelay(now))
+	if l.scheduledWrites.len() > 0 || l.window.isFull {
+		timeout = min(timeout, l.calculateWriteDelay(now))
 	}
 	if l.schedule != nil {
 		timeout = min(timeout, l.schedule.Timeout(now))

@@ -40,10 +40,19 @@ func (p *Pacer) calculateDelay(now time.Time) time.Duration {
 	return max(time.Duration(p.busyUntil.Load())-now.Sub(epoch), 0)
 }
 
-// SetPacer must be called before Run.
-func (l *Loop) SetPacer(pacer *Pacer) { l.pacer = pacer }
+// SetPacer must be called before Run. It also makes scheduled writes wait for the machine's network interface.
+func (l *Loop) SetPacer(pacer *Pacer) { l.pacer, l.window.isEnabled = pacer, true }
+
+// calculateWriteDelay returns the time until the next scheduled write may start.
+func (l *Loop) calculateWriteDelay(now time.Time) time.Duration {
+	if l.window.isFull {
+		return interfacePollInterval
+	}
+	return l.pacer.calculateDelay(now)
+}
 
 // isLinkBusy reports that a write outside the queue of scheduled writes would exceed the rate or overtake others.
 func (l *Loop) isLinkBusy() bool {
-	return l.pacer.isEnabled() && (l.scheduledWrites.len() > 0 || l.pacer.calculateDelay(l.now) > 0)
+	isInterfaceBusy := l.now.Sub(l.window.fullAt) < maxInterfaceWait
+	return (l.pacer.isEnabled() || isInterfaceBusy) && (l.scheduledWrites.len() > 0 || l.calculateWriteDelay(l.now) > 0)
 }

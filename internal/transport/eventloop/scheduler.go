@@ -73,6 +73,7 @@ type scheduler struct {
 	handshakePool      *HandshakePool
 	runningStepCount   int
 	pacer              *Pacer
+	window             interfaceWindow
 	isAheadOfQueue     bool
 	// isSetupTask is set by a task that opens or closes a connection.
 	isSetupTask bool
@@ -118,6 +119,7 @@ func (l *Loop) runTasks() {
 	start := time.Now()
 	var elapsed time.Duration
 	for taskCount := 0; elapsed < workSlice && taskCount < l.taskLimit; taskCount++ {
+		l.updateWindow()
 		class, runTask := l.selectTask()
 		if runTask == nil {
 			return
@@ -172,7 +174,7 @@ func (l *Loop) selectTask() (selected workClass, task func(*Loop)) {
 	consider(setupClass, l.firstEvents.len() > 0, (*Loop).runFirstEvent)
 	consider(setupClass, slices.ContainsFunc(l.listeners, (*Listener).isReady), (*Loop).runAccepts)
 	consider(classEvent, l.events.len() > 0, (*Loop).runEvent)
-	consider(classBurst, l.scheduledWrites.len() > 0 && l.pacer.calculateDelay(l.now) == 0, (*Loop).runScheduledWrite)
+	consider(classBurst, l.scheduledWrites.len() > 0 && l.calculateWriteDelay(l.now) == 0, (*Loop).runScheduledWrite)
 	consider(classBurst, l.deferredReads.len() > 0, (*Loop).runDeferredRead)
 	consider(classClose, l.closedConns.len() > 0, (*Loop).runClose)
 	return selected, task
@@ -181,7 +183,7 @@ func (l *Loop) selectTask() (selected workClass, task func(*Loop)) {
 // isBehind reports that open connections have waited for the processor for half of a part. New ones are then never due,
 // because a crowd of them is always the oldest work (journal/bugs/hang-16-crowd-stalls-admitted-viewers.md).
 func (l *Loop) isBehind() bool {
-	return l.queueDelay(&l.events) > DefaultBudget/4 || l.queueDelay(&l.scheduledWrites) > DefaultBudget/4 && l.pacer.calculateDelay(l.now) == 0
+	return l.queueDelay(&l.events) > DefaultBudget/4 || l.queueDelay(&l.scheduledWrites) > DefaultBudget/4 && l.calculateWriteDelay(l.now) == 0
 }
 
 // selectDueTask returns the due task of the oldest request, or nil.

@@ -35,6 +35,22 @@ func readMaxSocketAge(descriptor int) time.Duration {
 	return time.Duration(info.Last_data_sent)*time.Millisecond + kernelTick
 }
 
+// readInterfaceQueueSize returns the memory of the packets that TCP has sent and the network interface has not, or 0.
+func readInterfaceQueueSize(descriptor int) int {
+	var sizes [unix.SK_MEMINFO_WMEM_ALLOC + 1]uint32
+	length := uint32(unsafe.Sizeof(sizes))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&sizes)), uintptr(unsafe.Pointer(&length)), 0)
+	return int(sizes[unix.SK_MEMINFO_WMEM_ALLOC])
+}
+
+// readUnsentSize returns the size of the output that the socket has accepted and TCP has not sent, or 0.
+func readUnsentSize(descriptor int) int {
+	var size int32
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(descriptor), unix.SIOCOUTQNSD, uintptr(unsafe.Pointer(&size)))
+	return int(size)
+}
+
 // receive and send never block, so they bypass the Go scheduler. The socket calls also skip the file layer's
 // permission checks, which read and writev pay for.
 func receive(descriptor int, buffer []byte) (int, error) {

@@ -48,3 +48,7 @@ func (vectorWriter) send(descriptor int, buffers [][]byte) (int, error) {
 func sleep(duration time.Duration) { time.Sleep(duration) }
 
 func readMaxSocketAge(int) time.Duration { return math.MaxInt64 }
+
+func readInterfaceQueueSize(int) int { return 0 }
+
+func readUnsentSize(int) int { return 0 }

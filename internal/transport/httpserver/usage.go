@@ -49,6 +49,8 @@ type Usage struct {
 	// net/http knows neither.
 	SpareDuration, SetupDuration time.Duration
 	IsSpareDurationKnown         bool
+	// InterfaceWaitDuration is the time for which the machine's network interface has held back output.
+	InterfaceWaitDuration time.Duration
 	// IsOverloaded reports that the oldest task has waited for longer than a part lasts.
 	IsOverloaded bool
 }
@@ -77,7 +79,7 @@ func (c *connection) ReadPeerAddress() netip.Addr {
 func (w *loopWorker) Usage() Usage {
 	return Usage{
 		SentSize: w.sentSize, SpareDuration: w.loop.SpareDuration(), SetupDuration: w.loop.SetupDuration(),
-		IsSpareDurationKnown: true, IsOverloaded: w.isOverloaded,
+		IsSpareDurationKnown: true, IsOverloaded: w.isOverloaded, InterfaceWaitDuration: w.loop.InterfaceWaitDuration(),
 	}
 }
 

@@ -136,6 +136,19 @@ func TestEdgeFollowsACutInBandwidth(t *testing.T) {
 	})
 }
 
+func TestFullInterfaceSetsCeilingsAndLimitsWithoutASocketsEvidence(t *testing.T) {
+	forEachSeed(t, Config{WorkerCount: 4}, func(t *testing.T, s *simulation) {
+		s.linkBitrate, s.isLinkLocal = 40e6, true
+		s.join(12, 2*time.Second, PriorityNew)
+		s.run(4 * time.Second)
+		bitrate, deliveredShare := s.run(time.Minute)
+		assert.Greater(t, deliveredShare, 0.97)
+		assert.Greater(t, bitrate, 0.8*s.linkBitrate)
+		s.join(300, 3*time.Second, PriorityNew)
+		assert.InDelta(t, 105, len(s.players), 14)
+	})
+}
+
 func TestOutageOfTheLinkIsNotItsRate(t *testing.T) {
 	forEachSeed(t, Config{WorkerCount: 2}, func(t *testing.T, s *simulation) {
 		s.join(70, 5*time.Second, PriorityNew)

@@ -128,6 +128,7 @@ func (c *Controller) updateStatus(now time.Duration) {
 	var (
 		total                   demand
 		sockets                 socketSummary
+		output                  interfaceUsage
 		processor               = allocation{fairBitrate: math.Inf(1)}
 		saturatedCapacity       float64
 		cacheBitrate, cacheLoad float64
@@ -136,6 +137,7 @@ func (c *Controller) updateStatus(now time.Duration) {
 		load := worker.load.Load()
 		total.add(&load.demand)
 		sockets.add(load.sockets)
+		output = interfaceUsage{output.sentBitrate + load.output.sentBitrate, max(output.waitShare, load.output.waitShare)}
 		processor.fairBitrate = min(processor.fairBitrate, load.processor.fairBitrate)
 		processor.fullRateCapacity += load.processor.fullRateCapacity
 		processor.minRateCapacity += load.processor.minRateCapacity
@@ -143,6 +145,7 @@ func (c *Controller) updateStatus(now time.Duration) {
 		cacheBitrate, cacheLoad = cacheBitrate+load.cacheBitrate, max(cacheLoad, load.cacheLoad)
 	}
 	c.link.update(c.updatedAt, now, sockets)
+	c.link.updateInterface(output)
 	elapsed := now - c.updatedAt
 	c.updatedAt = now
 	rates := c.link.calculateRates(total.minBitrate + total.viewerCount*total.overheadBitrate)

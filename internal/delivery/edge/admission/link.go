@@ -26,6 +26,12 @@ const (
 	minProbeSpeed, maxProbeSpeed = 0.05, 0.4
 	// pacingGain lets bursts probe the link before the ceilings do.
 	pacingGain = 1.1
+
+	// The machine's own interface is the bottleneck if output waits for it for saturatedWaitShare of the time. Waits of
+	// under minWaitShare say nothing about its rate.
+	minWaitShare, saturatedWaitShare = 0.25, 0.95
+	// The link is taken to be busy for unseenBusyShare of the other time, with bursts that fit into its queue.
+	unseenBusyShare = 0.3
 )
 
 // linkEstimator finds the rate of the network that an edge's viewers share. Rates are in bit/s of TCP payload.
@@ -43,6 +49,13 @@ type linkEstimator struct {
 	deliveredBitrates []float64
 	// hasSlowedSockets holds until the congestion has ended and sockets are fast again.
 	hasSlowedSockets bool
+	// output is a moving average.
+	output interfaceUsage
+}
+
+// interfaceUsage is the output to the machine's network interface, and the share of the time for which it waited.
+type interfaceUsage struct {
+	sentBitrate, waitShare float64
 }
 
 // linkRates holds the rate that each use of the link may assume.
@@ -107,17 +120,39 @@ func (e *linkEstimator) update(previousTime, now time.Duration, sockets socketSu
 	}
 }
 
+// updateInterface needs no evidence from the sockets, because no client can make the edge's own interface slow.
+func (e *linkEstimator) updateInterface(usage interfaceUsage) {
+	e.output.sentBitrate += (usage.sentBitrate - e.output.sentBitrate) / 2
+	if e.output.waitShare += (usage.waitShare - e.output.waitShare) / 2; e.output.waitShare > saturatedWaitShare {
+		e.measuredBitrate, e.probeProgress = max(e.output.sentBitrate, typicalMinBitrate), 0
+	}
+}
+
+// calculateInterfaceBitrate returns a high estimate of the link's rate.
+func (e *linkEstimator) calculateInterfaceBitrate() float64 {
+	if e.output.waitShare < minWaitShare {
+		return math.Inf(1)
+	}
+	return max(e.output.sentBitrate/min(e.output.waitShare+unseenBusyShare*(1-e.output.waitShare), 1), typicalMinBitrate)
+}
+
 func (e *linkEstimator) calculateProbedBitrate() float64 {
 	return e.measuredBitrate * (1 + probeMargin*e.probeProgress*e.probeProgress*e.probeProgress)
 }
 
 // calculateRates takes the output that the present viewers need on the lowest rung.
 func (e *linkEstimator) calculateRates(minBitrate float64) linkRates {
-	probed := e.calculateProbedBitrate()
+	probed, limit := e.calculateProbedBitrate(), min(e.configuredBitrate, e.calculateInterfaceBitrate())
+	// An admission cannot be undone, so it lags behind the probe, and ignores it while the interface is seen to be busy.
+	admission := max(e.measuredBitrate, probed/2)
+	if e.output.waitShare > saturatedWaitShare {
+		admission = (1 - probeMargin) * e.measuredBitrate // The backlog must drain too.
+	} else if e.output.waitShare >= minWaitShare {
+		admission = max(e.measuredBitrate, e.output.sentBitrate)
+	}
 	return linkRates{
-		ceilings: min(probed, e.configuredBitrate),
-		// An admission cannot be undone, so it lags behind the probe.
-		admission: min(max(e.measuredBitrate, probed/2), e.configuredBitrate),
+		ceilings:  min(probed, limit),
+		admission: min(admission, limit),
 		// Losses that a lower rate does not cure must not throttle the edge to a standstill.
 		pacing: min(pacingGain*max(probed, minBitrate), e.configuredBitrate),
 	}

@@ -28,7 +28,9 @@ type simulation struct {
 	setupShare float64
 	// hasShortQueue makes a full link add no delay, so that only losses show it.
 	hasShortQueue bool
-	players       []*simulatedPlayer
+	// isLinkLocal makes a full link hold back the output in the edge, so that no socket shows it.
+	isLinkLocal bool
+	players     []*simulatedPlayer
 	// sentBitrate and deliveredShare are the output of the last step, and its share of the demand.
 	sentBitrate, deliveredShare float64
 }
@@ -133,13 +135,16 @@ func (s *simulation) step() {
 	s.sentBitrate = min(pacedBitrate, s.linkBitrate)
 	s.deliveredShare = (s.sentBitrate + 1) / (bitrate + 1)
 	for _, player := range s.players {
-		s.deliverPart(player, pacedBitrate > s.linkBitrate)
+		s.deliverPart(player, pacedBitrate > s.linkBitrate && !s.isLinkLocal)
 	}
 	for index, worker := range s.workers {
 		usage := &s.usages[index]
 		usage.IsSpareDurationKnown, usage.IsOverloaded = true, pacedBitrate < bitrate
 		usage.SpareDuration += time.Duration(max(1-s.setupShare-s.deliveredShare*utilizations[index], 0) * float64(UpdateInterval))
 		usage.SetupDuration += time.Duration(s.setupShare * float64(UpdateInterval))
+		if s.isLinkLocal && pacedBitrate > s.linkBitrate {
+			usage.InterfaceWaitDuration += UpdateInterval
+		}
 		worker.Update(s.now, *usage)
 	}
 }

@@ -88,6 +88,7 @@ type workerLoad struct {
 	// saturatedCapacity is processor.minRateCapacity with the batchingGain.
 	saturatedCapacity float64
 	sockets           socketSummary
+	output            interfaceUsage
 	// cacheLoad is Status.CacheLoad for the worker's processor.
 	cacheBitrate, cacheLoad float64
 }
@@ -110,7 +111,11 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 	setupShare := (usage.SetupDuration - w.previous.SetupDuration).Seconds() / elapsedSeconds
 	utilization := max(1-(usage.SpareDuration-w.previous.SpareDuration).Seconds()/elapsedSeconds-setupShare, 0)
 	isSaturated := usage.IsSpareDurationKnown && utilization > processorThresholds.limits[PriorityFailover]
-	isEdgeLate := isSaturated || usage.IsOverloaded || status.Link.IsCongested
+	load.output = interfaceUsage{
+		sentBitrate: 8 * float64(usage.SentSize-w.previous.SentSize) / elapsedSeconds,
+		waitShare:   (usage.InterfaceWaitDuration - w.previous.InterfaceWaitDuration).Seconds() / elapsedSeconds,
+	}
+	isEdgeLate := isSaturated || load.output.waitShare > saturatedWaitShare || usage.IsOverloaded || status.Link.IsCongested
 	var responseRate, overheadBitrate float64
 	w.viewers = slices.DeleteFunc(w.viewers, func(viewer *Viewer) bool {
 		if viewer.connection == nil {
