@@ -1,0 +1,64 @@
+# A zone's viewers reconnect to busy edges
+
+## Problem
+
+Three edges of one worker served 11,000 TLS viewers, and one zone was killed or paused. The worst second lost 17 to 30 points of deal
+reach, and 10 s later up to 12 were still missing. Each surviving edge reset about 1,000 handshakes a second for that whole time.
+
+Figures are from a quiet machine with Zen 3 cores, on which these edges are nearly full even on the lowest rung, unless they say *slowed*. A slowed
+run had a quarter of the viewers, and made each task of an edge take three or four times as long, so that six busy cores could hold it.
+
+## The loops
+
+| Loop | How it showed | Change |
+|---|---|---|
+| A handshake takes 0.4 to 0.6 ms, or fifteen parts. A saturated worker gave them a ninth of its time, so most were reset after 600 ms, and retried. | 70,000 to 79,000 connections for 14,500 sessions | Threads of their own, below |
+| Their time counted as the cost of serving, and waiting handshakes lowered the target by 30%. | The estimate fell by a quarter, and everyone went to 240p | Set-up time is measured apart. The rule for waiting handshakes and the remembered capacity, which patched this, are gone. |
+| A worker that was behind throttled accepts, which are the viewers with the emptiest buffers. | Slowed: the last one played after 3.5 s | A credit of 400 ms with the highest weight |
+| The viewers of a paused *writer* raced their backup after 900 ms, although it waited for the same takeover. | Slowed: 380 useless connections beside 500 needed ones | An edge that confirms other channels answers `not-ready`, and players then wait 1.6 s. |
+| A player left its backup unused for as long again as the handshake had taken, so a queue counted twice. | By reading | At most three round trips |
+| In the order of arrival, every client of a long queue waits until it has started a second handshake. | By reading | The newest goes first once the oldest has waited 450 ms. |
+| A refused player asked its edge every second, and other servers besides. | 1.3 requests a second | The pause grows to 3 s. |
+
+**The load generator had the same fault.** Its handshakes waited in the same class of work, without a timeout, and its timers stayed punctual.
+A valid run of a flash crowd then had 28% playing and ran out of file descriptors, beside edges that were 80% idle. A client's handshake now runs
+at once, so an overloaded generator invalidates its run. All figures here use that generator.
+
+## Where handshakes run
+
+| Option | Verdict |
+|---|---|
+| On the worker, with a higher weight | Not built. 1,800 handshakes are 0.9 s of a core that has a fifth to spare, while five others idle. |
+| Ordinary goroutines, limited in number | Not built. On an edge with one core a flood would take half of it, and no limit knows which cores are idle. |
+| **Locked threads whose nice value is 5 higher** (chosen) | The kernel gives them every idle core, and a quarter of a busy one. |
+
+A coroutine of a locked thread can be resumed only there, so a handshake keeps its thread. About 0.15 ms per connection stays on the worker.
+
+| Worst second's deal reach, from 94.8% | Zone killed | Zone paused |
+|---|---|---|
+| Before (452c7e5b) | 69.4, 74.3, 77.5 | 65.1, 66.9, 67.1 |
+| The threads and the separate measurement (95f52127), in the first 5 s | 94.4, 94.4, 94.6 | 85.6, 83.0, 74.4 |
+
+An idle cluster loses 1.9 points to a paused zone, and its players drop a third of their bitrate by themselves. After the kill, that version then
+lost a point a second by refusing new viewers at 85% of the lowest rung's capacity. The limit is now 90%. The credit and the players' changes were not timed apart.
+
+## Who gives up bitrate
+
+A crowd's mean bitrate is low because it starts on the lowest rung, so the report now has each audience. Max-min fairness would still give a crowd
+the playing viewers' bitrate within a second. Each viewer now *holds* the bitrate that it has played, and keeps it down to 1/64 of the fair bitrate. That is one
+scalar for the processor and the link, as before. It holds at most 80% of the fair bitrate, or the estimate's noise would keep putting new viewers on 240p.
+The cost is fairness: after a fast ramp into an overload, late viewers stay on the lowest rung for up to a minute.
+
+Two thirds of a viewer's cost do not depend on its bitrate, so at a target of 80%, half as many viewers again leave a third of the bitrate or less (calculated). The
+target rises to 90% only to keep half of the recent mean. Raising it for all held bitrate was rejected: a ramp would use up the reserve before the failure.
+
+## What the simulation found
+
+`TestEdgeRecoversByItselfFromAnyOverload` closes the loops: late players reconnect, refused ones retry, and all of it takes from one CPU budget.
+It failed three times on the design above.
+
+| Finding | Change |
+|---|---|
+| With set-up left out entirely, lasting reconnections took 35% beside a target of 80%. The viewers were late, and reconnected. | Set-up beyond 8% of the last seconds gets a budget. |
+| The allowance for failovers saw spare time on a saturated worker, because set-up was subtracted. | It counts lasting set-up as busy. |
+| The estimate had a floor of about 700 viewers, so a worker with less admitted too many for ever. | The floor falls while the worker is behind. |

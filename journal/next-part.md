@@ -1,0 +1,19 @@
+# One tag instead of a playlist
+
+## Problem
+
+With ten viewers per channel, building and compressing a playlist for each part and watched rung took 17% of an edge, at 80 µs with cold caches. Beside the
+300 kbit/s rung, each part also carried about 560 bytes of compressed playlist, of which about 10 were new.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A shorter playlist that still stands alone | Estimated at 430 bytes. The header tags, the map and the rendition reports are most of the size. |
+| A deflate writer of our own, from line templates | Saves the CPU time, but no byte. |
+| Updates for every part | Needs the rules for dates, maps, cues and the window in both players. |
+| **An update for a part that changes nothing else** (chosen) | 70 bytes and no compression for four parts of five |
+
+A segment's first part still gets a playlist, so a player's copy never drifts for more than a segment, and players that share a playlist share its
+successors too. A property test compares the playlist plus its update with the next playlist. The edge falls back to a playlist if a newer part has arrived by the
+time of the write. Players do not ask a CDN for updates, because a second URL for each part would double its misses.
