@@ -100,7 +100,7 @@ func (s *Server) watchStreamKey(slot *socketSlot, encoder credentials, accepted 
 		case errors.Is(err, metadata.ErrWrongStreamKey), err == nil && !current.Value.AcceptsStreamKey(encoder.streamKey):
 			slot.revoke(native.NewRefusal(native.ReasonUnauthorized, "the stream key of channel %q was revoked", encoder.channel))
 		}
-		if !wait.Sleep(slot.ctx, keyCheckInterval) {
+		if !wait.Sleep(slot.ctx, wait.Align(keyCheckInterval)) {
 			return
 		}
 	}

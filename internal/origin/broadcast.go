@@ -17,6 +17,7 @@ import (
 	"vaselka/internal/origin/packager"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
+	"vaselka/internal/transport/wait"
 )
 
 const (
@@ -196,7 +197,7 @@ func (b *broadcast) endEvent() {
 	b.appendRecords(now)
 	// The deadline moves later with every part. Rearming only for an earlier one saves that timer operation.
 	if deadline := b.deadline(); !deadline.IsZero() && (b.armedDeadline.IsZero() || deadline.Before(b.armedDeadline)) {
-		duration := min(deadline.Sub(now), maxTimerDuration)
+		duration := min(deadline.Sub(now), wait.Align(maxTimerDuration-wait.AlignmentInterval))
 		b.timer.Reset(duration)
 		b.armedDeadline = now.Add(duration)
 	}

@@ -257,9 +257,9 @@ func (b *broadcast) acknowledgeRecord(header *media.Header, progress packager.Pr
 			StartTime: progress.StartTime,
 			EndTime:   progress.EndTime,
 		}
-		// A burst would be late on a host's own uplink, which matters unless nobody watches or CPU time is the greater need.
-		if len(b.uncommitted) == 0 && (conn.Hello.HasDates || !b.writer.IsUrgent()) {
-			acknowledgement.HoldDuration = b.packager.PredictPartDuration()
+		if len(b.uncommitted) == 0 {
+			// An adapter's link is within the cluster.
+			acknowledgement.HoldDuration, acknowledgement.IsUrgent = b.packager.PredictPartDuration(), !conn.Hello.HasDates && b.writer.IsUrgent()
 		}
 		conn.Acknowledge(acknowledgement)
 	}

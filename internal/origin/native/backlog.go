@@ -72,6 +72,14 @@ func (b *backlog) release(nextEntry uint64) {
 	b.removeWhile(func(queued *queuedBatch) bool { return queued.endEntry() <= nextEntry })
 }
 
+// findWriteTime returns that of the last batch whose entries all precede nextEntry, or zero.
+func (b *backlog) findWriteTime(nextEntry uint64) time.Time {
+	if count := b.countBatchesBefore(nextEntry); count > 0 {
+		return b.batches[count-1].writeTime
+	}
+	return time.Time{}
+}
+
 func (b *backlog) countBatchesBefore(entry uint64) int {
 	return sort.Search(len(b.batches), func(index int) bool { return b.batches[index].endEntry() > entry })
 }

@@ -9,6 +9,14 @@ import (
 // MaxHoldDuration bounds the time for which a Publisher holds a batch, if its source stalls within a part.
 const MaxHoldDuration = media.PartTarget + 50*time.Millisecond
 
+const (
+	// maxFastCommitDelay is the time from a part's last frame to its acknowledgement that shows a short and fast link. On a host's
+	// usual uplink, a part that is sent at once would arrive up to its own duration later.
+	maxFastCommitDelay = 5 * time.Millisecond
+	// fastLinkDuration is how long that evidence lasts.
+	fastLinkDuration = 5 * time.Second
+)
+
 // frameHold keeps the frames that cannot complete a part at the Publisher, so that the writer wakes once per record.
 // See journal/channel-cost.md.
 type frameHold struct {
@@ -17,6 +25,18 @@ type frameHold struct {
 	// timer runs while isHolding.
 	timer     *time.Timer
 	isHolding bool
+	// fastCommitTime is the last acknowledgement within maxFastCommitDelay.
+	fastCommitTime time.Time
+}
+
+// start takes the time at which the acknowledged part's last batch was written, or zero.
+func (h *frameHold) start(acknowledgement *Acknowledgement, writeTime, now time.Time) {
+	if now.Sub(writeTime) < maxFastCommitDelay {
+		h.fastCommitTime = now
+	}
+	if h.startTime, h.endTime = acknowledgement.EndTime, acknowledgement.EndTime; !acknowledgement.IsUrgent || now.Sub(h.fastCommitTime) < fastLinkDuration {
+		h.endTime += acknowledgement.HoldDuration
+	}
 }
 
 func (h *frameHold) canHold(batch *Batch) bool {
@@ -53,6 +73,6 @@ func (p *Publisher) endHold() {
 	if p.hold.isHolding {
 		p.hold.timer.Stop()
 	}
-	p.hold = frameHold{timer: p.hold.timer}
+	p.hold.endTime, p.hold.isHolding = p.hold.startTime, false
 	p.sendUnsent()
 }

@@ -19,11 +19,11 @@ func TestPublisherHoldsOnlyTheFramesThatCannotCompleteAPart(t *testing.T) {
 		indexes      []int
 		expectedAges []time.Duration
 	}{
-		"whole part":      {partDuration, []int{0, 1, 2, 3, 4, 5, 6}, []time.Duration{5 * interval, 4 * interval, 3 * interval, 2 * interval, interval, 0, 0}},
-		"short part":      {partDuration / 3, []int{0, 1, 2}, []time.Duration{interval, 0, 0}},
-		"stalled source":  {partDuration, []int{0, 1}, []time.Duration{native.MaxHoldDuration, native.MaxHoldDuration - interval}},
-		"timestamp jump":  {partDuration, []int{0, 100, 2}, []time.Duration{interval, 0, 0}},
-		"watched channel": {0, []int{0, 1}, []time.Duration{0, 0}},
+		"whole part":     {partDuration, []int{0, 1, 2, 3, 4, 5, 6}, []time.Duration{5 * interval, 4 * interval, 3 * interval, 2 * interval, interval, 0, 0}},
+		"short part":     {partDuration / 3, []int{0, 1, 2}, []time.Duration{interval, 0, 0}},
+		"stalled source": {partDuration, []int{0, 1}, []time.Duration{native.MaxHoldDuration, native.MaxHoldDuration - interval}},
+		"timestamp jump": {partDuration, []int{0, 100, 2}, []time.Duration{interval, 0, 0}},
+		"no permission":  {0, []int{0, 1}, []time.Duration{0, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			memnet.RunTest(t, func(t *testing.T) {
@@ -39,6 +39,23 @@ func TestPublisherHoldsOnlyTheFramesThatCannotCompleteAPart(t *testing.T) {
 					require.Equal(t, expected, receiveInput(t, conn).Age, "batch %d", index)
 				}
 			})
+		})
+	}
+}
+
+func TestPublisherHoldsTheFramesOfAWatchedChannelOnlyOnAFastLink(t *testing.T) {
+	for commitDelay, expectedAge := range map[time.Duration]time.Duration{time.Millisecond: native.MaxHoldDuration, 20 * time.Millisecond: 0} {
+		memnet.RunTest(t, func(t *testing.T) {
+			origin := startOrigin(t)
+			publisher := startPublisher(t, native.PublisherConfig{Addresses: []string{origin.address}})
+			conn := origin.accept(native.Acceptance{})
+			writeFrames(t, publisher, 0)
+			endTime := int64(receiveInput(t, conn).Frames[0].Duration)
+			time.Sleep(commitDelay)
+			conn.Acknowledge(native.Acknowledgement{NextEntry: 1, EndTime: endTime, HoldDuration: 6 * endTime, IsUrgent: true})
+			time.Sleep(time.Millisecond)
+			writeFrames(t, publisher, 1)
+			require.Equal(t, expectedAge, receiveInput(t, conn).Age)
 		})
 	}
 }

@@ -44,7 +44,7 @@ const (
 	minSilenceTimeout       = 300 * time.Millisecond
 	// Acknowledgements take the place of heartbeats. After one, the next heartbeat waits until the next acknowledgement is overdue, and
 	// the encoder waits for 430 ms. With heartbeats throughout, it would notice a pause up to 450 ms after the acknowledgement.
-	acknowledgedHeartbeatExtension = media.PartTarget + 25*time.Millisecond - writerHeartbeatInterval
+	acknowledgedHeartbeatExtension = media.PartTarget + 10*time.Millisecond - writerHeartbeatInterval
 	acknowledgedSilenceExtension   = 130 * time.Millisecond
 	// An origin closes a silent encoder's connection only to release it, so this need not be short.
 	encoderSilenceTimeout = 3 * time.Second
@@ -123,6 +123,8 @@ type Acknowledgement struct {
 	EndTime   int64
 	// HoldDuration, unless it is 0, is that of the next part in ticks. The encoder may hold the frames that cannot complete it.
 	HoldDuration int64
+	// IsUrgent limits that to an encoder whose link carries a whole part in a few milliseconds.
+	IsUrgent bool
 }
 
 func (h *Hello) marshal() []byte {
@@ -219,6 +221,7 @@ func (a *Acknowledgement) marshal() []byte {
 	encoder.Int(a.StartTime)
 	encoder.Int(a.EndTime)
 	encoder.Int(a.HoldDuration)
+	encoder.Bool(a.IsUrgent)
 	return encoder.Buffer
 }
 
@@ -232,7 +235,7 @@ func unmarshalAcknowledgement(body []byte) (Acknowledgement, error) {
 		EndTime:   decoder.Int(),
 	}
 	if decoder.HasMore() {
-		acknowledgement.HoldDuration = decoder.Int()
+		acknowledgement.HoldDuration, acknowledgement.IsUrgent = decoder.Int(), decoder.Bool()
 	}
 	return acknowledgement, decoder.Err()
 }

@@ -321,8 +321,8 @@ func (p *Publisher) handleAcknowledgement(acknowledgement Acknowledgement) {
 	if p.identity.ContinuesBroadcast = true; acknowledgement.EndTime > acknowledgement.StartTime {
 		p.identity.CommittedSequence, p.statistics.PartCommitTime = acknowledgement.Position.Sequence, time.Now()
 	}
+	p.hold.start(&acknowledgement, p.backlog.findWriteTime(acknowledgement.NextEntry), time.Now())
 	p.backlog.release(acknowledgement.NextEntry)
-	p.hold.startTime, p.hold.endTime = acknowledgement.EndTime, acknowledgement.EndTime+acknowledgement.HoldDuration
 	p.mutex.Unlock()
 	if p.config.OnAcknowledgement != nil {
 		p.config.OnAcknowledgement(acknowledgement)

@@ -13,8 +13,8 @@ import (
 
 // These go from a forwarder to the writer, and never pass a public port.
 const (
-	typeHostLeft wire.MessageType = iota + 64
-	typeSourceSilent
+	typeHostLeft     wire.MessageType = 64
+	typeSourceSilent wire.MessageType = 66
 )
 
 const (

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vaselka/internal/partlog"
+	"vaselka/internal/transport/wait"
 	"vaselka/internal/transport/wire"
 )
 
@@ -33,8 +34,8 @@ type loop struct {
 }
 
 func (s *Service) runLoop(ctx context.Context) {
-	ticker := time.NewTicker(partlog.TickInterval)
-	defer ticker.Stop()
+	tickTimer := time.NewTimer(wait.Align(partlog.TickInterval))
+	defer tickTimer.Stop()
 	idleTicker := time.NewTicker(partlog.HoldDownPeriod)
 	defer idleTicker.Stop()
 	s.runStep(func() {
@@ -52,7 +53,8 @@ func (s *Service) runLoop(ctx context.Context) {
 			s.runQueuedTasks(task, s.barriers)
 		case <-s.hasChanges:
 			s.runStep(s.observeChanges)
-		case <-ticker.C:
+		case <-tickTimer.C:
+			tickTimer.Reset(wait.Align(partlog.TickInterval - wait.AlignmentInterval + time.Millisecond))
 			s.runStep(s.tick)
 		case <-idleTicker.C:
 			s.runStep(s.closeIdleLinks)

@@ -72,10 +72,10 @@ func (s *Store) DiscardUncommitted(findEndIndex func(partlog.Key) (endIndex uint
 	for key := range s.locations {
 		if endIndex, isClosed := findEndIndex(key); isClosed {
 			s.forgetLocations(key, func(stored location) bool {
-				if stored.Record.Index >= endIndex {
+				if stored.index >= endIndex {
 					endedUses[fileUse{stored.file, key.Channel}] = true
 				}
-				return stored.Record.Index >= endIndex
+				return stored.index >= endIndex
 			})
 		}
 	}
@@ -113,7 +113,7 @@ func (s *Store) compactOldestFile(now time.Duration) error {
 		if errs = append(errs, err); err != nil {
 			continue // Another store supplies a corrupt record.
 		}
-		if err := s.WriteBatch([]partlog.Entry{{Key: stored.Key, CommittedCount: stored.CommittedCount, Record: record}}, now); IsDiskFull(err) {
+		if err := s.WriteBatch([]partlog.Entry{{Key: stored.key, CommittedCount: stored.committedCount, Record: record}}, now); IsDiskFull(err) {
 			return nil
 		} else if err != nil {
 			return err
@@ -142,7 +142,7 @@ func (s *Store) selectLocationsToCompact(now time.Duration) (file *logFile, sele
 	for key, locations := range s.locations {
 		for _, stored := range locations {
 			isNewerCopy := func(other location) bool {
-				return other.Record.Index == stored.Record.Index && other.file.number > file.number
+				return other.index == stored.index && other.file.number > file.number
 			}
 			if stored.file == file && file.retentions[key.Channel].mayBeListed() && !slices.ContainsFunc(locations, isNewerCopy) {
 				selected = append(selected, stored)

@@ -47,11 +47,12 @@ func computeChecksumSeed(name string, header []byte) uint32 {
 
 // encodeEntryHead returns the bytes that precede the payload of the file's next entry. If remainingCount, the number of
 // entries that follow in the batch, is 0, it pads the descriptor so that the entry ends at a multiple of blockSize.
-func encodeEntryHead(file *logFile, entry partlog.Entry, remainingCount, blockSize int) []byte {
+func encodeEntryHead(file *logFile, entry partlog.Entry, remainingCount, blockSize int) (head, encodedHeader []byte) {
 	encoder := codec.Encoder{Buffer: make([]byte, prefixSize, entry.Record.EstimateEncodedSize())}
 	encoder.Text(entry.Key.Channel)
 	encoder.Uint(entry.Key.Generation)
 	encoder.Uint(entry.CommittedCount)
+	headerOffset := len(encoder.Buffer)
 	entry.Record.Encode(&encoder)
 	head, payloadSize := encoder.Buffer, len(entry.Record.Payload)
 	if remainingCount == 0 {
@@ -61,7 +62,7 @@ func encodeEntryHead(file *logFile, entry partlog.Entry, remainingCount, blockSi
 	binary.LittleEndian.PutUint32(head[8:], uint32(len(head)-prefixSize))
 	binary.LittleEndian.PutUint32(head[12:], uint32(payloadSize))
 	binary.LittleEndian.PutUint32(head, crc32.Update(file.checksumSeed, castagnoliTable, head[4:]))
-	return head
+	return head, encoder.Buffer[headerOffset:]
 }
 
 // scanFile returns the file's intact entries, and whether its last batch is incomplete. It reads payloads only after a hole and in the
@@ -82,7 +83,7 @@ func scanFile(file *logFile, isSynced bool) (locations []location, isDamaged boo
 			lastBatchStart = len(locations)
 		}
 		locations, isBatchComplete = append(locations, found), endsBatch
-		offset = found.payloadOffset + int64(found.Record.PayloadSize())
+		offset = found.payloadOffset + int64(found.payloadSize)
 	}
 	// Intact entries show that the version byte itself is damaged: another version changes what the checksum covers.
 	if version := header[len(fileMagic)]; version > formatVersion && len(locations) == 0 {
@@ -98,7 +99,7 @@ func scanFile(file *logFile, isSynced bool) (locations []location, isDamaged boo
 	}
 	var intact []location
 	for index, found := range locations {
-		mayBeFreed := holeOffset < min(found.payloadOffset+int64(found.Record.PayloadSize()), file.size)
+		mayBeFreed := holeOffset < min(found.payloadOffset+int64(found.payloadSize), file.size)
 		if mayBeFreed || index >= lastBatchStart {
 			if _, err := found.readRecord(); err != nil {
 				isDamaged = isDamaged || !mayBeFreed
@@ -154,12 +155,13 @@ func readEntryHead(file *logFile, offset int64) (found location, endsBatch, isIn
 		return location{}, false, false
 	}
 	decoder := codec.NewDecoder(head[prefixSize:])
-	found = location{file: file, payloadOffset: offset + int64(len(head))}
-	found.Key = partlog.Key{Channel: decoder.Text(), Generation: decoder.Uint()}
-	found.CommittedCount = decoder.Uint()
-	found.Record = &media.Record{Header: media.DecodeHeader(decoder)}
-	found.Key.Timeline = found.Record.Timeline
-	isIntact = decoder.Err() == nil && found.Record.PayloadSize() == int(binary.LittleEndian.Uint32(head[12:]))
+	entry := partlog.Entry{Key: partlog.Key{Channel: decoder.Text(), Generation: decoder.Uint()}, CommittedCount: decoder.Uint()}
+	descriptor := decoder.Rest()
+	headerDecoder := codec.NewDecoder(descriptor)
+	entry.Record = &media.Record{Header: media.DecodeHeader(headerDecoder)}
+	entry.Key.Timeline = entry.Record.Timeline
+	found = newLocation(entry, descriptor[:len(descriptor)-len(headerDecoder.Rest())], file, offset+int64(len(head)))
+	isIntact = decoder.Err() == nil && headerDecoder.Err() == nil && found.payloadSize == int(binary.LittleEndian.Uint32(head[12:]))
 	return found, binary.LittleEndian.Uint32(head[4:]) == 0, isIntact
 }
 

@@ -172,7 +172,7 @@ func (s *Store) forgetLocations(key partlog.Key, isSelected func(location) bool)
 		if !isSelected(stored) {
 			return false
 		}
-		stored.file.unusedRanges = append(stored.file.unusedRanges, byteRange{stored.payloadOffset, int64(stored.Record.PayloadSize())})
+		stored.file.unusedRanges = append(stored.file.unusedRanges, byteRange{stored.payloadOffset, int64(stored.payloadSize)})
 		return true
 	})
 }

@@ -4,6 +4,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/media/codec"
 	"vaselka/internal/partlog"
 )
 
@@ -21,11 +23,27 @@ const FileInterval = 2 * time.Second
 // ErrNotFound is returned by ReadRecord for a record that was never stored here, or has expired.
 var ErrNotFound = errors.New("record not found")
 
-// location is an entry without its payload.
+// location is an entry without its payload. Its header stays encoded, because the garbage collector would otherwise spend most of
+// its time on the headers of all stored records.
 type location struct {
-	partlog.Entry
-	file          *logFile
-	payloadOffset int64
+	key                             partlog.Key
+	committedCount, index, sequence uint64
+	encodedHeader                   []byte
+	file                            *logFile
+	payloadOffset                   int64
+	payloadSize                     int
+}
+
+func newLocation(entry partlog.Entry, encodedHeader []byte, file *logFile, payloadOffset int64) location {
+	return location{
+		key: entry.Key, committedCount: entry.CommittedCount, index: entry.Record.Index, sequence: entry.Record.Sequence,
+		encodedHeader: bytes.Clone(encodedHeader), file: file, payloadOffset: payloadOffset, payloadSize: entry.Record.PayloadSize(),
+	}
+}
+
+// decodeRecord returns the record without its payload.
+func (l location) decodeRecord() *media.Record {
+	return &media.Record{Header: media.DecodeHeader(codec.NewDecoder(l.encodedHeader))}
 }
 
 type logFile struct {
@@ -214,10 +232,10 @@ func (s *Store) encodeBatch(file *logFile, entries []partlog.Entry) (buffers [][
 		file.size, file.checksumSeed = int64(len(header)), computeChecksumSeed(file.name, header)
 	}
 	for index, entry := range entries {
-		head, payload := encodeEntryHead(file, entry, len(entries)-1-index, s.fileSystem.BlockSize()), entry.Record.Payload
+		head, encodedHeader := encodeEntryHead(file, entry, len(entries)-1-index, s.fileSystem.BlockSize())
+		payload := entry.Record.Payload
 		buffers = append(buffers, head, payload)
-		entry.Record = &media.Record{Header: entry.Record.Header}
-		locations[index] = location{Entry: entry, file: file, payloadOffset: file.size + int64(len(head))}
+		locations[index] = newLocation(entry, encodedHeader, file, file.size+int64(len(head)))
 		file.size += int64(len(head) + len(payload))
 	}
 	return buffers, locations
@@ -227,19 +245,20 @@ func (s *Store) addLocations(locations []location) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, added := range locations {
-		s.locations[added.Key] = append(s.locations[added.Key], added)
+		s.locations[added.key] = append(s.locations[added.key], added)
 		retentions := added.file.retentions
-		retentions[added.Key.Channel] = channelRetention{lastSequence: max(retentions[added.Key.Channel].lastSequence, added.Record.Sequence)}
+		retentions[added.key.Channel] = channelRetention{lastSequence: max(retentions[added.key.Channel].lastSequence, added.sequence)}
 	}
 }
 
 // ListEntries returns a generation's entries in any order, without payloads, and one that is being compacted twice. It does no I/O.
 func (s *Store) ListEntries(key partlog.Key) []partlog.Entry {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	entries := make([]partlog.Entry, len(s.locations[key]))
-	for index, stored := range s.locations[key] {
-		entries[index] = stored.Entry
+	locations := slices.Clone(s.locations[key])
+	s.mutex.Unlock()
+	entries := make([]partlog.Entry, len(locations))
+	for index, stored := range locations {
+		entries[index] = partlog.Entry{Key: key, CommittedCount: stored.committedCount, Record: stored.decodeRecord()}
 	}
 	return entries
 }
@@ -249,7 +268,7 @@ func (s *Store) ReadRecord(key partlog.Key, index uint64) (*media.Record, error)
 	s.mutex.Lock()
 	var found location
 	for _, stored := range s.locations[key] {
-		if stored.Record.Index == index {
+		if stored.index == index {
 			found = stored
 		}
 	}
@@ -261,7 +280,7 @@ func (s *Store) ReadRecord(key partlog.Key, index uint64) (*media.Record, error)
 }
 
 func (l location) readRecord() (*media.Record, error) {
-	record := &media.Record{Header: l.Record.Header}
+	record := l.decodeRecord()
 	if size := record.PayloadSize(); size > 0 {
 		record.Payload = make([]byte, size)
 		if _, err := l.file.ReadAt(record.Payload, l.payloadOffset); err != nil {

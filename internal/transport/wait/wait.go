@@ -23,3 +23,14 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 func SleepUntil(ctx context.Context, deadline time.Time) bool {
 	return Sleep(ctx, time.Until(deadline))
 }
+
+// AlignmentInterval separates the instants at which aligned timers fire.
+const AlignmentInterval = 20 * time.Millisecond
+
+var alignmentEpoch = time.Now()
+
+// Align lengthens duration by less than AlignmentInterval, so that the timers of many connections wake the process together.
+func Align(duration time.Duration) time.Duration {
+	excess := (time.Since(alignmentEpoch) + duration) % AlignmentInterval
+	return duration + (AlignmentInterval-excess)%AlignmentInterval
+}

@@ -1,10 +1,16 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"vaselka/internal/transport/wait"
+)
 
 const (
 	// missedHeartbeatCount intervals without a write come close to a peer's silence timeout.
 	missedHeartbeatCount = 4
+	// minAlignedDelay is that of the heartbeats which wait.Align delays by at most a tenth.
+	minAlignedDelay = 10 * wait.AlignmentInterval
 	// maxReactionDelay is how long after such a silence the end of a connection may still be the peer's reaction to it.
 	maxReactionDelay = 2 * time.Second
 )
@@ -62,7 +68,12 @@ func (c *Conn) ExtendNextSilence(extension time.Duration) { c.transport.silenceE
 // restartHeartbeatTimer requires the mutex.
 func (c *Conn) restartHeartbeatTimer(extension time.Duration) {
 	if interval := c.options.HeartbeatInterval; interval > 0 {
-		c.heartbeatTimer.Reset(interval + extension)
+		// The runtime wakes a thread at a timer's time even if that has been postponed since.
+		if delay := interval + extension; delay >= minAlignedDelay {
+			c.heartbeatTimer.Reset(wait.Align(delay))
+		} else {
+			c.heartbeatTimer.Reset(delay)
+		}
 		c.heartbeats.recordWrite(time.Now(), missedHeartbeatCount*interval+extension)
 	}
 }
