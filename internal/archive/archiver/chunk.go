@@ -56,7 +56,9 @@ func (c *chunk) isContinuedBy(next takenSegment) bool {
 func (c *chunk) isComplete() bool {
 	records := c.Segments[len(c.Segments)-1].Records
 	first, last := records[0], records[len(records)-1]
-	return last.Kind == media.KindEnd || first.MediaTime/chunkTicks != (last.MediaTime+last.Duration)/chunkTicks || c.measurePayloads() >= maxChunkSize
+	// Media times follow the wall clock, so without the offset all channels would upload in the same second.
+	offset := int64(c.broadcastID % chunkTicks)
+	return last.Kind == media.KindEnd || (first.MediaTime+offset)/chunkTicks != (last.MediaTime+last.Duration+offset)/chunkTicks || c.measurePayloads() >= maxChunkSize
 }
 
 // dropMedia leaves the headers, which have the dates and the cues.
