@@ -1,5 +1,5 @@
-// Package archiver records channels. An archiver subscribes to a channel as a relay does, writes its segments to a spool on the local disk,
-// and uploads them from there. Each channel has two archivers. The second uploads only what the first has not.
+// Package archiver records channels. An archiver subscribes to a channel as a relay does, and keeps its segments in a spool on the local
+// disk until the archive has them. Each channel has two archivers. The standby uploads only what the primary has not. See journal/archive.md.
 package archiver
 
 import (

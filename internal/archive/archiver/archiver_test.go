@@ -31,6 +31,7 @@ func TestRecordingFollowsTheBroadcastWithFewRequests(t *testing.T) {
 		const ownCount = duration
 		require.Less(t, c.store.CountRequests()-requestCount-ownCount, duration)
 		require.Zero(t, testutil.ToFloat64(c.nodes[1].archiver.metrics.uploadedSize))
+		require.Equal(t, 1, c.nodes[0].spool.CountRequests(), "the primary must only list its spool at the start")
 
 		c.endBroadcast()
 		time.Sleep(200 * time.Millisecond)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"vaselka/internal/archive"
 	"vaselka/internal/media"
@@ -61,15 +62,18 @@ func (c *chunk) isComplete() bool {
 	return last.Kind == media.KindEnd || (first.MediaTime+offset)/chunkTicks != (last.MediaTime+last.Duration+offset)/chunkTicks || c.measurePayloads() >= maxChunkSize
 }
 
-// dropMedia leaves the headers, which have the dates and the cues.
-func (c *chunk) dropMedia() {
+// withoutMedia returns a copy that has only the headers, which have the dates and the cues.
+func (c chunk) withoutMedia() *chunk {
+	c.Segments = slices.Clone(c.Segments)
 	for index := range c.Segments {
 		segment := &c.Segments[index]
+		segment.Records = slices.Clone(segment.Records)
 		for recordIndex, record := range segment.Records {
 			segment.IsMediaLost = segment.IsMediaLost || len(record.Payload) > 0
 			segment.Records[recordIndex] = selectRecord(record, 0, true)
 		}
 	}
+	return &c
 }
 
 func (c *chunk) visitFields(f *codec.Fields) {
@@ -102,17 +106,17 @@ func (c *chunk) visitFields(f *codec.Fields) {
 }
 
 // encode returns the slices of the chunk's file, and does not copy the payloads.
-func (c *chunk) encode() (slices [][]byte, size int) {
+func (c *chunk) encode() (content [][]byte, size int) {
 	message := codec.Marshal(make([]byte, 0, 16<<10), c.visitFields)
 	prefix, payloadSize := []byte(chunkMagic), c.measurePayloads()
 	for _, value := range []uint32{uint32(len(message)), uint32(payloadSize), media.Checksum(message)} {
 		prefix = binary.LittleEndian.AppendUint32(prefix, value)
 	}
-	slices = [][]byte{prefix, message}
+	content = [][]byte{prefix, message}
 	for _, record := range c.listRecords() {
-		slices = append(slices, record.Payload)
+		content = append(content, record.Payload)
 	}
-	return slices, len(prefix) + len(message) + payloadSize
+	return content, len(prefix) + len(message) + payloadSize
 }
 
 // parseChunkPrefix returns the size of the prefix with the message, and that of the file.

@@ -112,6 +112,9 @@ func (r *recorder) takeSegments(ctx context.Context) {
 		if len(r.open.Segments) > 0 && !r.open.isContinuedBy(segment) {
 			r.flushChunk(ctx)
 		}
+		if segment.IsMediaLost {
+			r.metrics.droppedSegmentCount.Inc()
+		}
 		segment.Usage = measureUsage(segment.Records, r.GetAudience(r.name))
 		r.open.Channel, r.open.broadcastID = r.findChannel(segment.id.ChannelID), segment.id.BroadcastID
 		r.flushTime = now.Add(time.Duration(segment.Records[0].TargetDuration)*time.Second + stallTimeout)
@@ -152,23 +155,21 @@ func (r *recorder) skipStoredSegments(ctx context.Context) bool {
 	return r.hasResumed
 }
 
-// flushChunk moves the open chunk to the spool, without its media if that does not fit.
+// flushChunk moves the open chunk to the archive or else to the spool, without its media if that does not fit.
 func (r *recorder) flushChunk(ctx context.Context) {
 	if len(r.open.Segments) == 0 {
 		return
 	}
 	flushed := r.open
 	r.open = chunk{}
+	if r.isPrimary(flushed.Channel.ID) && r.uploadFromMemory(ctx, &flushed) {
+		return
+	}
 	entry, err := r.spool.writeChunk(ctx, &flushed)
 	if err != nil {
+		r.metrics.droppedSegmentCount.Add(float64(len(flushed.Segments)))
 		r.warn("segments were not spooled, and are missing unless another archiver has them", "channel", r.name, "error", err)
-		flushed.dropMedia()
-		entry, err = r.spool.writeChunk(ctx, &flushed)
-	}
-	for _, segment := range flushed.Segments {
-		if segment.IsMediaLost || err != nil {
-			r.metrics.droppedSegmentCount.Inc()
-		}
+		entry, err = r.spool.writeChunk(ctx, flushed.withoutMedia())
 	}
 	if err == nil {
 		r.enqueueChunk(entry)

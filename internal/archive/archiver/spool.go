@@ -42,8 +42,11 @@ func (s *spool) addSize(entry *spoolEntry, sign int64) (fits bool) {
 	return s.headerSize.Add(sign*int64(entry.size)) <= max(s.limit/16, minHeaderReserve)
 }
 
-// spoolEntry describes a chunk's file.
+// spoolEntry describes a chunk's file, or a chunk that has none yet.
 type spoolEntry struct {
+	// unspooled is nil if the chunk has a file. Otherwise uploaded is closed once the archive has it.
+	unspooled *chunk
+	uploaded  chan struct{}
 	key       string
 	size      int
 	hasMedia  bool

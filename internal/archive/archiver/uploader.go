@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -24,6 +23,8 @@ const (
 	yieldDelay = 500 * time.Millisecond
 	// gapDelay is how long an archiver waits for the other to supply segments before it marks them as missing.
 	gapDelay = 2*standbyDelay + 4*time.Second
+	// memoryTimeout is how long a chunk waits for its upload before it is spooled. The live window keeps it for much longer.
+	memoryTimeout = time.Second
 	// idleTimeout is how long an uploader keeps its recording's root without a chunk.
 	idleTimeout = time.Minute
 	// requestTimeout bounds the requests for one chunk.
@@ -31,8 +32,6 @@ const (
 	// maxUploadCount bounds the chunks in memory. At 200 ms each, it serves 900 channels.
 	maxUploadCount = 64
 )
-
-var errCorruptChunk = errors.New("a file of the spool is unreadable")
 
 // uploader moves the chunks of one recording from the spool to the archive.
 type uploader struct {
@@ -51,10 +50,28 @@ type uploader struct {
 	isSubstitute bool
 }
 
-func (a *Archiver) enqueueChunk(entry *spoolEntry) {
+// uploadFromMemory reports whether the archive has taken the chunk within memoryTimeout, which saves its write to the spool and its read.
+func (a *Archiver) uploadFromMemory(ctx context.Context, offered *chunk) (isUploaded bool) {
+	entry := newSpoolEntry("", 0, offered.measurePayloads(), offered)
+	entry.unspooled, entry.uploaded = offered, make(chan struct{})
+	u, queueLength := a.enqueueChunk(entry)
+	defer u.dequeueChunk(entry)
+	if queueLength > 1 {
+		return false
+	}
+	select {
+	case <-entry.uploaded:
+		return true
+	case <-ctx.Done():
+	case <-time.After(memoryTimeout):
+	}
+	return false
+}
+
+func (a *Archiver) enqueueChunk(entry *spoolEntry) (u *uploader, queueLength int) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	u := a.uploaders[entry.id]
+	u = a.uploaders[entry.id]
 	if u == nil {
 		u = &uploader{Archiver: a, id: entry.id, wake: make(chan struct{}, 1)}
 		a.uploaders[entry.id] = u
@@ -63,6 +80,7 @@ func (a *Archiver) enqueueChunk(entry *spoolEntry) {
 	index, _ := slices.BinarySearchFunc(u.queue, entry, func(a, b *spoolEntry) int { return cmp.Compare(a.segments[0].Sequence, b.segments[0].Sequence) })
 	u.queue = slices.Insert(u.queue, index, entry)
 	signal(u.wake)
+	return u, len(u.queue)
 }
 
 func (a *Archiver) isSpooled(id archive.RecordingID, expected archive.Descriptor) bool {
@@ -199,24 +217,38 @@ func (u *uploader) uploadChunk(ctx context.Context, entry *spoolEntry) error {
 		return err
 	}
 	defer u.uploadSlots.Release(1)
+	var err error
+	if entry.unspooled != nil {
+		err = u.appendChunk(ctx, entry, entry.unspooled)
+	} else {
+		err = u.uploadFile(ctx, entry)
+	}
+	if err == nil {
+		u.removeChunk(ctx, entry)
+	}
+	return err
+}
+
+// uploadFile also succeeds if the file is corrupt, since no retry would help.
+func (u *uploader) uploadFile(ctx context.Context, entry *spoolEntry) error {
 	buffer, _ := u.buffers.Get().(*[]byte)
 	if buffer == nil || len(*buffer) < entry.size {
 		buffer = new(make([]byte, entry.size+entry.size/8))
 	}
-	err := u.appendChunk(ctx, entry, (*buffer)[:entry.size])
+	read, err := u.spool.readChunk(ctx, entry, (*buffer)[:entry.size])
+	if errors.Is(err, codec.ErrMalformed) || errors.Is(err, archive.ErrNotFound) {
+		u.reportCorruption(err)
+		return nil
+	} else if err == nil {
+		err = u.appendChunk(ctx, entry, read)
+	}
 	if err == nil { // An HTTP transport can still be reading the body of a failed request.
 		u.buffers.Put(buffer)
 	}
-	if errors.Is(err, errCorruptChunk) {
-		u.reportCorruption(err)
-	} else if err != nil {
-		return err
-	}
-	u.removeChunk(ctx, entry)
-	return nil
+	return err
 }
 
-func (u *uploader) appendChunk(ctx context.Context, entry *spoolEntry, buffer []byte) error {
+func (u *uploader) appendChunk(ctx context.Context, entry *spoolEntry, read *chunk) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if !u.isStoreChecked.Load() {
@@ -224,12 +256,6 @@ func (u *uploader) appendChunk(ctx context.Context, entry *spoolEntry, buffer []
 			return err
 		}
 		u.isStoreChecked.Store(true)
-	}
-	read, err := u.spool.readChunk(ctx, entry, buffer)
-	if errors.Is(err, codec.ErrMalformed) || errors.Is(err, archive.ErrNotFound) {
-		return fmt.Errorf("%w: %w", errCorruptChunk, err)
-	} else if err != nil {
-		return err
 	}
 	missingCount := u.recording.MissingSegmentCount
 	if u.recording, u.isSubstitute, err = u.recording.Append(ctx, read.Batch); err != nil {
@@ -251,9 +277,14 @@ func (u *uploader) appendChunk(ctx context.Context, entry *spoolEntry, buffer []
 }
 
 func (u *uploader) removeChunk(ctx context.Context, entry *spoolEntry) {
-	if err := u.spool.removeChunk(ctx, entry); err != nil {
+	if u.dequeueChunk(entry); entry.unspooled != nil {
+		close(entry.uploaded)
+	} else if err := u.spool.removeChunk(ctx, entry); err != nil {
 		u.warn("a file of the spool was not deleted", "error", err)
 	}
+}
+
+func (u *uploader) dequeueChunk(entry *spoolEntry) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.queue = slices.DeleteFunc(u.queue, func(other *spoolEntry) bool { return other == entry })
