@@ -54,7 +54,7 @@ func (r *archiverRole) setUp(node *Node) error {
 		Watch: node.addFanout(fanout.Config{MemoryBudget: 1}).Watch,
 		ListBroadcasts: func() (listed []archiver.Broadcast) {
 			for _, entry := range broadcasts.ListCached() {
-				listed = append(listed, archiver.Broadcast{ChannelName: entry.Key})
+				listed = append(listed, archiver.Broadcast{ChannelName: entry.Key, Region: entry.Value.Region})
 			}
 			return listed
 		},

@@ -24,7 +24,7 @@ func NewStates(client *metadata.Client) *States {
 	return metadata.NewTable[partlog.State](client, "logs")
 }
 
-// Broadcast is what every router and origin knows about a channel whose log has a writer. A takeover does not change it.
+// Broadcast is what every router and origin knows about a channel whose log has a writer. A takeover within a region does not change it.
 type Broadcast struct {
 	// StreamID is that of the state's timeline. It is 0 if an earlier release wrote the value.
 	StreamID media.StreamID `json:"stream,omitempty"`
@@ -32,6 +32,8 @@ type Broadcast struct {
 	Ladder media.Ladder `json:"ladder,omitempty"`
 	// IsUnlisted reports that the state has partlog.PhaseUnlisted.
 	IsUnlisted bool `json:"unlisted,omitempty"`
+	// Region is the writer's. It is empty in a cluster of one region.
+	Region string `json:"region,omitempty"`
 }
 
 // Broadcasts is the etcd table of broadcasts, keyed by channel name. It changes in the same transaction as States.
@@ -64,20 +66,20 @@ func FindLadder(ctx context.Context, broadcasts *Broadcasts, channelName string)
 	return nil, err
 }
 
-func describeBroadcast(state partlog.State) Broadcast {
+func describeBroadcast(state partlog.State, region string) Broadcast {
 	if state.Phase == partlog.PhaseUnlisted {
-		return Broadcast{IsUnlisted: true}
+		return Broadcast{IsUnlisted: true, Region: region}
 	}
-	return Broadcast{StreamID: state.Timeline.GetStreamID(), Ladder: state.Ladder}
+	return Broadcast{StreamID: state.Timeline.GetStreamID(), Ladder: state.Ladder, Region: region}
 }
 
-// buildBroadcastWrites returns the change of a channel's Broadcast, if any, that goes with a change of its state.
-func buildBroadcastWrites(broadcasts *Broadcasts, channelName string, previous, next partlog.State) ([]metadata.Clause, error) {
+// buildBroadcastWrites returns the change of a channel's Broadcast, if any, that goes with a change of its state by an origin of region.
+func buildBroadcastWrites(broadcasts *Broadcasts, channelName, region string, previous, next partlog.State) ([]metadata.Clause, error) {
 	if !next.HasWriter() {
 		return []metadata.Clause{broadcasts.BuildDeletion(channelName)}, nil
 	}
-	value := describeBroadcast(next)
-	if previous.HasWriter() && reflect.DeepEqual(describeBroadcast(previous), value) {
+	value := describeBroadcast(next, region)
+	if previous.HasWriter() && reflect.DeepEqual(describeBroadcast(previous, broadcasts.Cached(channelName).Value.Region), value) {
 		return nil, nil
 	}
 	write, err := broadcasts.BuildPut(channelName, value)
