@@ -54,7 +54,7 @@ func (r *Recording) NeedsSegment(ctx context.Context, offered Descriptor) (bool,
 		return false, nil
 	case offered.IsEnd:
 		return !r.IsEnded || r.EndReason == EndInterrupted, nil
-	case offered.Sequence >= r.GetEndSequence():
+	case offered.Sequence >= r.GetEndSequence() || r.isBeforeOpenStart(offered.Sequence):
 		return true, nil
 	}
 	for stored, err := range r.selectSegments(ctx, matchSequence(offered.Sequence)) {
@@ -123,6 +123,10 @@ func (r *Recording) addSegment(ctx context.Context, segment Segment, source Sour
 		}
 		if r.appendSegment(segment); r.EndReason == EndInterrupted {
 			r.IsEnded, r.EndReason = false, ""
+		}
+	case r.isBeforeOpenStart(segment.Sequence):
+		if err := r.prependSegment(ctx, segment); err != nil {
+			return err
 		}
 	default:
 		if _, err := r.rewriteSegments(ctx, &r.root, matchSequence(segment.Sequence), func(stored []*Segment) {

@@ -43,6 +43,7 @@ func (r *Recording) visitFields(f *codec.Fields) {
 	f.UintList(5, &r.garbage)
 	codec.Text(f, 6, &r.thinnedRung)
 	codec.Uint(f, 7, &r.thinnedEndNumber)
+	f.Bool(8, &r.isStartOpen)
 }
 
 func (s *Summary) visitFields(f *codec.Fields) {

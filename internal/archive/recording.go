@@ -17,7 +17,7 @@ import (
 type Recording struct {
 	ID RecordingID
 	Summary
-	// FirstNumber is that of the oldest segment that has not expired.
+	// FirstNumber is that of the oldest segment that has not expired. It starts at 0 if the first archiver saw the broadcast's start.
 	FirstNumber uint64
 
 	archive *Archive
@@ -27,6 +27,8 @@ type Recording struct {
 	cuePages []uint64
 	// garbage has the ObjectIDs that the index no longer refers to, until they are deleted.
 	garbage []uint64
+	// isStartOpen reports that the numbers below FirstNumber are free for segments that precede the recording.
+	isStartOpen bool
 	// thinnedRung and thinnedEndNumber give the target and the progress of the thinning.
 	thinnedRung      string
 	thinnedEndNumber uint64

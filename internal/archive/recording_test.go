@@ -93,8 +93,33 @@ func TestMissingSegmentsAreMarkedAndFilledInPlace(t *testing.T) {
 	require.Zero(t, recording.MissingSegmentCount)
 	require.Equal(t, 600*time.Second, recording.SumUsage().Duration)
 	for _, segment := range listSegments(t, recording) {
-		require.Equal(t, segment.Number+100, segment.Sequence)
+		require.Equal(t, segment.Number-recording.FirstNumber+100, segment.Sequence)
 		requireMedia(t, destination, segment, "240p")
+	}
+}
+
+func TestEarlierTimelineIsAddedBeforeTheRecordingWithoutRenumbering(t *testing.T) {
+	for _, laterCount := range []int{3, 600} {
+		destination, _ := archivetest.Open(t)
+		earlier, later := buildLog(10), mediatest.NewLog(testID.BroadcastID+1, 5000)
+		later.AppendParts(5 * laterCount)
+		for _, record := range later.Records {
+			record.CaptureDate = record.CaptureDate.Add(10 * time.Second)
+		}
+		numberOfLater := archivetest.Write(t, destination, testID, "shop", later.Records).FirstNumber
+		recording := archivetest.Write(t, destination, testID, "shop", earlier.Records)
+		segments := listSegments(t, recording)
+		for index, segment := range segments[:10] {
+			require.EqualValues(t, 100+index, segment.Sequence)
+			requireMedia(t, destination, segment, "240p")
+		}
+		require.EqualValues(t, 5000, segments[numberOfLater-recording.FirstNumber].Sequence)
+		var startDates []time.Time
+		for listed, err := range destination.ListRecordings(t.Context(), testID.ChannelID, nil) {
+			require.NoError(t, err)
+			startDates = append(startDates, listed.StartDate)
+		}
+		require.Equal(t, []time.Time{mediatest.StartDate}, startDates)
 	}
 }
 

@@ -48,7 +48,7 @@ func (r *Recording) advanceThinning(ctx context.Context, rungName string) (isCha
 	if len(r.Ladder) <= 1 {
 		r.thinnedEndNumber = r.GetEndNumber()
 	}
-	r.IsThinned, r.thinnedRung, r.Ladder = true, rungName, nil
+	r.IsThinned, r.thinnedRung, r.Ladder, r.isStartOpen = true, rungName, nil, false
 	for segment, err := range r.Segments(ctx, 0, math.MaxUint64) {
 		if err != nil {
 			return false, err

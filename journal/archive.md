@@ -1,0 +1,55 @@
+# The archive: two writers, one root, no coordinator
+
+## Problem
+
+Nothing outlived the live window of about 35 s. A recording must have every listed part through the loss of a machine or zone, a redeployment and
+10 minutes without the store, be complete 3 s after the end, give a clip 5 s after its moment, and cost 0.01 cores, 15 MiB and under one store
+request a second per channel.
+
+## Decisions
+
+**Compare-and-swap on a root, instead of a leader.** The options were reasoned about, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| A lease in etcd names the one writer | A store that applies a write a minute late lets a deposed writer overwrite the index. Recording would also stop with etcd. |
+| Each archiver writes its own index, and readers merge | Twice the requests and storage, two reads per playlist, and holds and deletions race with both. |
+| Both write identical objects, and readers list them | A listing per playlist, which grows with the show. The two disagree about the end of a lost timeline, so the bytes are not identical. |
+| **One root, replaced with `If-Match`** | Needs conditional writes, which an archiver tests before its first upload. |
+
+Every operation is then a function from one root to the next, and is idempotent: an append, the filling of a gap, a hold, a step of thinning. Which archiver uploads
+is only a matter of cost. A response that is lost needs no special case, because the next attempt reads the root and finds nothing to add.
+
+**The index is a tree.** The root is rewritten every 3 s, so it must not grow. A flat list of 5-minute pages would reach about 400 kB after a month of a channel that
+never stops. With 256 segments per page and 32 pages per parent, 12 hours have two levels below the root, and a seek reads one page of each.
+
+**3 s per object, all rungs in one.** An upload is two requests, and the standby reads the root about every 9 s. 2 s would exceed one request a second, and
+4 s would miss the clip's 5 s. One object per rung would multiply the requests by three, so thinning copies the kept rung instead of deleting the others.
+
+**A gap reserves numbers.** An archiver cannot know whether the other, which may be down, has the segments that it lacks. It waits 20 s and then marks them as missing, one
+placeholder per segment. The other can replace them at any later time, and no number changes, so URLs stay cacheable.
+
+**Usage is a property of a segment.** Each archiver multiplies the audience by the segment's duration, and a recording accepts each segment once. Adding up the edges'
+running totals would be exact for short visits, but two archivers attribute an increase to different segments, and a failover between them would count it twice.
+
+**Recording causes no encoding by default.** All five rungs of an unwatched channel cost 1.2 cores. By default the recording has what was broadcast, and copies of a lower
+rung share one extent. Rungs that an operator names are encoded.
+
+**Retention is a queue in the store.** Keys sort by due date, so a pass does not depend on the number of recordings, and a new cluster continues it.
+
+## Measurements
+
+`BenchmarkArchivers`: 20 channels of 10.2 Mbit/s into SeaweedFS, on three shared cores. Figures are per channel, for both archivers together.
+
+
+## What failed
+
+- **The start of a broadcast could be lost without a mark.** Seed 290 of 300 random fault schedules: one archiver missed the whole first timeline, and created the
+  recording from the second while the other could not upload. Placeholders need sequence numbers, and nothing tells those of an unseen timeline. A recording that
+  starts late is now numbered from 1,000,000, and earlier segments go in front.
+- **A full spool stayed full for 20 s after the store had returned.** Chunks without media, which keep the cues, counted against the same limit, and they wait for the other archiver. They now have their own.
+- **Listing the due reviews every 2 s** cost each archiver 0.5 requests a second, which is more than a channel. It now lists when it expects a review, and otherwise every 20 s.
+- **`time.Duration` for viewer time** overflows at 292 years, which 3,000,000 viewers reach in 51 minutes. It is a float of seconds.
+- **The checker's first run reported 20 parts of another rung.** A replay lists a lower rung where one has stopped, on purpose. The audit now counts that as a gap on the stopped rung.
+- **A new SeaweedFS server delays its second write by 19 s**, which first looked like a hang of the client. It also names Unix sockets in `/tmp` after its ports, so two servers in different network
+  namespaces need different ports.
