@@ -153,3 +153,19 @@ func TestPrefetchedEdgeThatHasFailedIsReplaced(t *testing.T) {
 		assert.Equal(t, player.StatePlaying, s.getStatus().State, "fault %d", fault)
 	}
 }
+
+func TestFailedPrefetchIsRepeatedWithBackoff(t *testing.T) {
+	s := startSteadySession(t)
+	s.edges, s.connectCount = [2]string{spare, backup}, 0
+	s.setFault(router, faultKilled)
+	s.prefetch(nextURL)
+	s.runFor(20 * time.Second)
+	assert.Equal(t, 3, s.connectCount)
+	s.clearFaults()
+	s.runFor(40 * time.Second)
+	s.connectCount = 0
+	s.changeChannel(nextURL)
+	s.runFor(time.Second)
+	assert.Equal(t, spare, s.getStatus().Server)
+	assert.Zero(t, s.connectCount)
+}

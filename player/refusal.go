@@ -7,6 +7,7 @@ import (
 
 const (
 	statusOK        = 200
+	statusNoContent = 204
 	statusForbidden = 403
 	statusNotFound  = 404
 	// statusGone ends the stream that a playlist's URL names. The router has the next one's URL.
@@ -63,7 +64,7 @@ func (s *session) handleRefusal(now time.Duration, request RequestID, response r
 		}
 		s.handleMediaRefusal(now, index, response)
 	} else if request == s.route.request {
-		s.failStep(now, response.status == statusNotFound || response.status == statusForbidden)
+		s.failStep(now, response.status == statusNotFound || response.status == statusForbidden || response.status == statusNoContent)
 	}
 	s.finishEvent(now)
 }

@@ -13,6 +13,9 @@ const (
 	connectQuery = "swipe=connect"
 	// A prefetch is repeated after routeLifetime, before the servers close its idle connections.
 	routeLifetime = 3 * time.Minute
+	// A prefetch that fails is repeated after minRouteRetryDelay, and then at intervals that grow by routeRetryFactor.
+	minRouteRetryDelay = 2 * time.Second
+	routeRetryFactor   = 4
 )
 
 // routeStep is a request of a route.
@@ -48,6 +51,8 @@ type route struct {
 	multivariant *Multivariant
 	isFromEdge   bool
 	expiryTime   time.Duration
+	// retryDelay is the last one of this channel's prefetch, or 0.
+	retryDelay time.Duration
 }
 
 func (r *route) isFor(source *Source) bool {
@@ -83,7 +88,7 @@ func (p *Player) startStep(now time.Duration, step routeStep, target *Source) {
 	}
 }
 
-// failStep follows a request without a multivariant playlist. If isFinal, the channel is absent or private.
+// failStep follows a request without a multivariant playlist. If isFinal, its repetition would have the same answer.
 func (p *Player) failStep(now time.Duration, isFinal bool) {
 	r := &p.route
 	switch edges := p.edges.locate(r.source); {
@@ -93,6 +98,10 @@ func (p *Player) failStep(now time.Duration, isFinal bool) {
 		r.fallbackCount++
 		p.startStep(now, stepFallback, &edges[r.fallbackCount-1])
 	default:
+		if !isFinal && !r.isAwaited {
+			r.retryDelay = min(max(minRouteRetryDelay, routeRetryFactor*r.retryDelay), routeLifetime)
+			r.expiryTime = now + p.current.addJitter(r.retryDelay)
+		}
 		r.step, r.connection, r.request = stepFinished, 0, 0
 	}
 }
@@ -123,8 +132,10 @@ func (p *Player) getStepDeadline() time.Duration {
 func (p *Player) maintainRoute(now time.Duration) {
 	r := &p.route
 	if !r.isAwaited && (r.source == nil || now >= r.expiryTime) && p.mayPrefetch() && p.current.playlist != nil {
+		retryDelay := r.retryDelay
 		p.clearRoute()
 		p.recordEdges()
+		r.retryDelay = retryDelay
 		p.startRoute(now, p.nextSource, true)
 	}
 	for r.connection != 0 && (!r.isAwaited || r.multivariant == nil) {

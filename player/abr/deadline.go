@@ -13,7 +13,7 @@ const (
 	// maxElapsedSeconds keeps the time without decisions, in an outage, from counting as experience of the link.
 	maxElapsedSeconds = 1.5
 	// catchUpSpeed is how much faster than real time the buffer must fill after a change of channel.
-	catchUpSpeed = 3
+	catchUpSpeed = 4
 	// maxLagShare is the share of the time to the deadline, less a round trip, that a rung's predicted lag may use.
 	// The rest is for a refetch.
 	maxLagShare = 0.4

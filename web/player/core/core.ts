@@ -178,7 +178,7 @@ export class Core {
       removeReload(session, reload);
       if (reload) handlePlaylistRefusal(session, now, reload, refusal);
       else if (entry && session.hasPlaylist()) handleMediaRefusal(session, now, entry, refusal);
-      else if (route?.request === request) failStep(session, now, route, refusal.status === 403 || refusal.status === 404);
+      else if (route?.request === request) failStep(session, now, route, [204, 403, 404].includes(refusal.status));
     });
   }
 

@@ -16,12 +16,15 @@ const watchedQuery = "swipe=if-watched";
 const connectQuery = "swipe=connect";
 /** A prefetch is repeated after this time, before the servers close its idle connections. */
 const routeLifetime = 180 * second;
+/** A prefetch that fails is repeated after minRetryDelay, and then at intervals that grow by retryFactor. */
+const minRetryDelay = 2 * second;
+const retryFactor = 4;
 
-export function startRoute(session: Session, now: Duration, source: Source, isAwaited: boolean, mayStay: boolean): void {
+export function startRoute(session: Session, now: Duration, source: Source, isAwaited: boolean, mayStay: boolean, retryDelay = 0): void {
   const { player } = session;
   const route: Route = player.route = {
     source, isAwaited, step: "finished", stepTime: now, target: source, connection: 0, request: 0, fallbackCount: 0, isFromEdge: false,
-    expiryTime: now + addJitter(session, routeLifetime),
+    expiryTime: now + addJitter(session, routeLifetime), retryDelay,
   };
   const [edge] = mayStay ? locateOnEdges(player, source) : [];
   if (edge && findOpenConnection(player, edge.server)) startStep(session, now, route, "watched", addQuery(edge, watchedQuery));
@@ -44,10 +47,14 @@ function finishRoute(route: Route): void {
   [route.step, route.connection, route.request] = ["finished", 0, 0];
 }
 
-/** Follows a request without a multivariant playlist. If isFinal, the channel is absent or private. */
+/** Follows a request without a multivariant playlist. If isFinal, its repetition would have the same answer. */
 export function failStep(session: Session, now: Duration, route: Route, isFinal: boolean): void {
   const edges = locateOnEdges(session.player, route.source);
   if (route.step === "watched") return askRouter(session, now, route, edges[0]);
+  if (!isFinal && !route.isAwaited) {
+    route.retryDelay = Math.min(Math.max(minRetryDelay, retryFactor * route.retryDelay), routeLifetime);
+    route.expiryTime = now + addJitter(session, route.retryDelay);
+  }
   if (route.step === "connect" || !route.isAwaited || isFinal || route.fallbackCount >= edges.length) return finishRoute(route);
   startStep(session, now, route, "fallback", edges[route.fallbackCount++]);
 }
@@ -69,9 +76,10 @@ export function maintainRoute(session: Session, now: Duration): void {
   const { player } = session;
   const isDue = !player.route || (!player.route.isAwaited && now >= player.route.expiryTime);
   if (isDue && mayPrefetch(session) && session.playlist) {
+    const retryDelay = player.route?.retryDelay;
     clearRoute(player);
     recordEdges(player);
-    startRoute(session, now, player.nextSource!, false, true);
+    startRoute(session, now, player.nextSource!, false, true, retryDelay);
   }
   const { route } = player;
   if (route) runSteps(session, now, route);

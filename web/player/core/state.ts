@@ -61,6 +61,8 @@ export interface Route {
   multivariant?: Multivariant;
   isFromEdge: boolean;
   expiryTime: Duration;
+  /** The last one of this channel's prefetch, or 0. */
+  retryDelay: Duration;
 }
 
 /** An outstanding request for a playlist of either kind. */

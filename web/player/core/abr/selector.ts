@@ -24,7 +24,7 @@ const minMeasuredTime = 0.2;
 /** Keeps the time without decisions, in an outage, from counting as experience of the link. */
 const maxElapsed = 1.5;
 /** How much faster than real time the buffer must fill after a change of channel. */
-const catchUpSpeed = 3;
+const catchUpSpeed = 4;
 /** The predicted time to spare below which a segment is not begun. */
 const skipMargin = 0.15;
 /** It is relative to the lowest rung, and keeps an estimate near zero from skipping everything. */
