@@ -20,7 +20,7 @@ linters:
   settings:
     depguard:
       rules:
-        # Imports point down this list: lab, node, control, ingest, origin, delivery, partlog, cluster, transport, media.
+        # Imports point down this list: lab, node, control, ingest, origin, archive, delivery, partlog, cluster, transport, media.
         node:
           files: ["**/internal/node/**", "!$test"]
           deny:
@@ -43,6 +43,14 @@ linters:
             - *node
             - *control
             - &ingest {pkg: vaselka/internal/ingest, desc: it is a higher layer}
+        archive:
+          files: ["**/internal/archive/**", "!$test"]
+          deny:
+            - *lab
+            - *node
+            - *control
+            - *ingest
+            - &origin {pkg: vaselka/internal/origin, desc: it is a higher layer}
         delivery:
           files: ["**/internal/delivery/**", "!$test"]
           deny:
@@ -50,7 +58,8 @@ linters:
             - *node
             - *control
             - *ingest
-            - &origin {pkg: vaselka/internal/origin, desc: it is a higher layer}
+            - *origin
+            - &archive {pkg: vaselka/internal/archive, desc: it is a higher layer}
         partlog:
           files: ["**/internal/partlog/**", "!$test"]
           deny:
@@ -59,6 +68,7 @@ linters:
             - *control
             - *ingest
             - *origin
+            - *archive
             - &delivery {pkg: vaselka/internal/delivery, desc: it is a higher layer}
         cluster:
           files: ["**/internal/cluster/**", "!$test"]
@@ -68,6 +78,7 @@ linters:
             - *control
             - *ingest
             - *origin
+            - *archive
             - *delivery
             - &partlog {pkg: vaselka/internal/partlog, desc: it is a higher layer}
         transport:
@@ -78,6 +89,7 @@ linters:
             - *control
             - *ingest
             - *origin
+            - *archive
             - *delivery
             - *partlog
             - &cluster {pkg: vaselka/internal/cluster, desc: it is a higher layer}
@@ -89,6 +101,7 @@ linters:
             - *control
             - *ingest
             - *origin
+            - *archive
             - *delivery
             - *partlog
             - *cluster
