@@ -78,7 +78,7 @@ func (s *Service) selectClipRange(ctx context.Context, recording *archive.Record
 		err = newRefusal(http.StatusConflict, "end_date is missing, and the broadcast has not ended: the recording ends at %s so far", formatDate(recording.EndDate))
 	}
 	if err == nil {
-		recording, err = s.waitForDate(ctx, recording, endDate)
+		recording, err = s.waitForDate(ctx, recording, request, endDate)
 	}
 	if err != nil {
 		return nil, segmentRange{}, err

@@ -28,7 +28,7 @@ const (
 func (s *Service) selectPlaylistRange(ctx context.Context, recording *archive.Recording, request *request) (*archive.Recording, segmentRange, error) {
 	startDate, endDate, err := s.resolveDates(ctx, recording, request.selection)
 	if err == nil {
-		recording, err = s.waitForDate(ctx, recording, startDate.Add(time.Microsecond))
+		recording, err = s.waitForDate(ctx, recording, request, startDate.Add(time.Microsecond))
 	}
 	if err != nil {
 		return nil, segmentRange{}, err

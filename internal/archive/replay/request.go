@@ -54,8 +54,8 @@ var errUnknownPath = newRefusal(http.StatusNotFound, "unknown path: expected /re
 type request struct {
 	frontend.ReplayRequest
 	// id has the BroadcastID 0 if isLatest.
-	id       archive.RecordingID
-	isLatest bool
+	id                   archive.RecordingID
+	isLatest, isAtRouter bool
 	// name is the path below the broadcast's ID.
 	name string
 	kind resourceKind

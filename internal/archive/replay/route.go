@@ -40,7 +40,7 @@ func (s *Service) buildRoute(ctx context.Context, original frontend.ReplayReques
 	if err != nil {
 		return nil, err
 	}
-	if request.kind > kindOverview {
+	if request.isAtRouter = true; request.kind > kindOverview {
 		return nil, errUnknownPath
 	}
 	if request.isLatest {

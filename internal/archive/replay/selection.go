@@ -111,9 +111,15 @@ func isAccessPoint(segment *archive.Segment) bool {
 }
 
 // waitForDate returns a state of the recording that has ended or reaches date, which a client may have seen live a moment ago.
-func (s *Service) waitForDate(ctx context.Context, recording *archive.Recording, date time.Time) (_ *archive.Recording, err error) {
+func (s *Service) waitForDate(ctx context.Context, recording *archive.Recording, request *request, date time.Time) (_ *archive.Recording, err error) {
+	if recording.IsEnded || !recording.EndDate.Before(date) {
+		return recording, nil
+	}
+	// At an edge, a request that waits takes one of its worker's loads. Clients that come from a router have waited there.
+	mayWait := s.waitingCount.Add(1) <= maxLoadCount/4 || request.isAtRouter
+	defer s.waitingCount.Add(-1)
 	for deadline := time.Now().Add(maxRecordingDelay); err == nil && !recording.IsEnded && recording.EndDate.Before(date); {
-		if remaining := date.Sub(recording.EndDate); remaining > maxRecordingDelay || time.Now().After(deadline) {
+		if remaining := date.Sub(recording.EndDate); !mayWait || remaining > maxRecordingDelay || time.Now().After(deadline) {
 			message := "the recording does not reach " + formatDate(date) + " yet: it ends at " + formatDate(recording.EndDate)
 			return nil, refusal{frontend.NewError(http.StatusConflict, message, httpserver.Field{Name: "Retry-After", Value: strconv.Itoa(int(remaining.Seconds()) + 1)})}
 		}

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -51,11 +52,13 @@ type Service struct {
 	// states holds what can change, and responses what cannot. A response's key has the revision that it depends on.
 	states, responses *cache
 	thumbnails        *thumbnailDecoder
-	logger            *slog.Logger
-	errorLogging      rate.Sometimes
-	responseCount     *prometheus.CounterVec
-	sentSize          prometheus.Counter
-	errorCount        prometheus.Counter
+	// waitingCount is the number of requests that wait for a recording to grow.
+	waitingCount  atomic.Int64
+	logger        *slog.Logger
+	errorLogging  rate.Sometimes
+	responseCount *prometheus.CounterVec
+	sentSize      prometheus.Counter
+	errorCount    prometheus.Counter
 }
 
 // NewService returns a service with empty caches.

@@ -23,10 +23,11 @@ import (
 const (
 	// maxThumbnailSide bounds the width and the height, in pixels, unless the request names a rung.
 	maxThumbnailSide = 480
-	// A node runs at most maxDecoderCount processes, at the lowest priority, for which up to maxWaitingCount thumbnails wait.
+	// A node runs at most maxDecoderCount processes, for which up to maxWaitingCount thumbnails wait.
 	maxDecoderCount = 2
 	maxWaitingCount = 32
-	lowestPriority  = 19
+	// decoderNiceness gives a process a tenth of a busy core. At 19, a thumbnail would take ten seconds there.
+	decoderNiceness = 10
 )
 
 var (
@@ -45,7 +46,7 @@ type thumbnailKey struct {
 func (s *Service) findSegmentAt(ctx context.Context, recording *archive.Recording, request *request) (*archive.Recording, *archive.Segment, media.Rung, error) {
 	rung, err := findRung(recording, cmp.Or(request.rung, recording.Ladder[0].Name))
 	if err == nil {
-		recording, err = s.waitForDate(ctx, recording, request.date.Add(time.Microsecond))
+		recording, err = s.waitForDate(ctx, recording, request, request.date.Add(time.Microsecond))
 	}
 	if err != nil {
 		return nil, nil, rung, err
@@ -177,7 +178,7 @@ func (d *thumbnailDecoder) decodePicture(ctx context.Context, presentationTime i
 	} else if err != nil {
 		return nil, err
 	}
-	_ = syscall.Setpriority(syscall.PRIO_PROCESS, command.Process.Pid, lowestPriority) // It fails only if the process has ended.
+	_ = syscall.Setpriority(syscall.PRIO_PROCESS, command.Process.Pid, decoderNiceness) // It fails only if the process has ended.
 	if err := command.Wait(); err != nil || image.Len() == 0 {
 		return nil, fmt.Errorf("ffmpeg decoded no thumbnail (%s): %.300s", command.ProcessState, &messages)
 	}

@@ -92,3 +92,27 @@ func TestCacheExpiresAndReleasesValues(t *testing.T) {
 		assert.Len(t, states.entries, 1)
 	})
 }
+
+func TestRequestsThatWaitForADateDoNotBlockOthers(t *testing.T) {
+	log := newVariedLog(t)
+	f := startFixture(t, "", log)
+	statuses := make(chan int)
+	for range 2 * maxLoadCount {
+		go func() {
+			statuses <- f.fetchRange("clip.mp4?start_date="+formatOffsetDate(8)+"&end_date="+formatOffsetDate(10), "").status
+		}()
+	}
+	for range 2*maxLoadCount - maxLoadCount/4 {
+		require.Contains(t, []int{http.StatusConflict, http.StatusServiceUnavailable}, <-statuses)
+	}
+	f.fetchBody("72p/0.m4s")
+	log.appendSegments(1, true)
+	f.writeLog(log)
+	servedCount := 0
+	for range maxLoadCount / 4 {
+		if <-statuses == http.StatusOK {
+			servedCount++
+		}
+	}
+	assert.Positive(t, servedCount, "the remaining requests have waited")
+}
