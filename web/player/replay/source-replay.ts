@@ -3,6 +3,7 @@
 import { readCompositionOffset, readTiming } from "../boxes.js";
 import { MediaBuffer } from "../media-buffer.js";
 import { ignoresRotation, Rotator } from "../rotator.js";
+import { ManagedMediaSource } from "../source-writer.js";
 import { sleep, type RecordedRung } from "./recording.js";
 import { Replay, type Step } from "./replay.js";
 import { createPartSplitter, selectRung } from "./selection.js";
@@ -18,6 +19,11 @@ const maxFrameAgeMs = 250;
 /** Dates are truncated to milliseconds, and a seek to the exact start of a frame can show the previous one. */
 const roundingSeconds = 0.002;
 const rememberedSegmentCount = 60;
+/** Only WebKit has a ManagedMediaSource. */
+const isWebKit = ManagedMediaSource !== undefined;
+/** An element that has had media for this long without a frame needs a seek. */
+const startTimeoutMs = 1000;
+const minSeekSeconds = 0.07;
 
 export class SourceReplay extends Replay {
   readonly progressTimeoutMs = 5000;
@@ -36,6 +42,8 @@ export class SourceReplay extends Replay {
   #targetTime?: number;
   /** The element's time at which each recent segment's first picture is displayed. */
   #starts: { time: number; date: number; rung: RecordedRung }[] = [];
+  /** When the element last had no media. */
+  #emptyTime = 0;
   #presentedFrame?: { mediaTime: number; time: number };
 
   /** signal ends the observation of video. */
@@ -60,14 +68,21 @@ export class SourceReplay extends Replay {
   update(): number {
     const { video } = this;
     const ranges = Array.from({ length: video.buffered.length }, (_, index) => ({ start: video.buffered.start(index), end: video.buffered.end(index) }));
+    const isStarting = !this.#presentedFrame && video.readyState < video.HAVE_CURRENT_DATA;
+    if (ranges.length === 0) this.#emptyTime = performance.now();
+    // A seek while WebKit creates its decoders may fail or block the page.
+    if (isWebKit && isStarting && performance.now() < this.#emptyTime + startTimeoutMs) return Infinity;
     if (this.#targetTime !== undefined) {
       const time = this.#targetTime;
       const range = ranges.find(({ end }) => end > time) ?? (this.isExhausted ? ranges.at(-1) : undefined);
-      if (range) [video.currentTime, video.playbackRate, this.#targetTime, this.targetDate] = [Math.max(time, range.start), 1, undefined, undefined];
+      if (!range) return Infinity;
+      // An element that was not held may have reached a target in its first segment by itself.
+      if (!isWebKit || isStarting || time > video.currentTime + minSeekSeconds) video.currentTime = Math.max(time, range.start + roundingSeconds);
+      [video.playbackRate, this.#targetTime, this.targetDate] = [1, undefined, undefined];
     } else if (this.targetDate === undefined && video.readyState < video.HAVE_FUTURE_DATA) {
       // A rung that lacks a part, or a loss of audio, leaves a hole.
       const index = ranges.findIndex(({ start }) => start > video.currentTime);
-      if (index === 0 || (index > 0 && ranges[index - 1].end - video.currentTime < stallMarginSeconds)) video.currentTime = ranges[index].start;
+      if (index === 0 || (index > 0 && ranges[index - 1].end - video.currentTime < stallMarginSeconds)) video.currentTime = ranges[index].start + roundingSeconds;
     }
     return Infinity;
   }
@@ -108,8 +123,9 @@ export class SourceReplay extends Replay {
     return start && { date: Math.floor(start.date + 1000 * (time - start.time)), rung: start.rung };
   }
 
+  /** WebKit plays on until the target has arrived, because a change of rate can block it. */
   #holdPicture(): void {
-    if (this.targetDate !== undefined) this.video.playbackRate = 0;
+    if (this.targetDate !== undefined && !isWebKit) this.video.playbackRate = 0;
   }
 
   #measureBuffer(): number {
