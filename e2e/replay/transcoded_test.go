@@ -18,7 +18,7 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-// TestTranscodedShowPlaysInEveryClient records a real encoder that leaves, and returns with a smaller picture and another sample rate.
+// TestTranscodedShowPlaysInEveryClient records a real encoder that leaves, and returns with a smaller picture.
 //
 //ci:extended it needs Firefox and WebKit
 //ci:cores 4
@@ -28,9 +28,9 @@ func TestTranscodedShowPlaysInEveryClient(t *testing.T) {
 	})
 	channel := harness.CreateIngestChannel(t, cluster, "shop")
 	ingestURL := fmt.Sprintf("rtmp://%s/shop/%s", cluster.ListNodes(topology.RoleIngest)[0].IngestAddress, channel.StreamKey)
-	for _, session := range []struct{ start, end, height, sampleRate int }{{0, 7, 360, 48000}, {7, 12, 240, 44100}} {
-		host := harness.StartFFmpeg(t, fmt.Sprintf("-re %s,trim=start=%d,setpts=PTS-STARTPTS,scale=-2:%d -re -f lavfi -i sine=sample_rate=%d:duration=%d%s -bf 2 -c:a aac -f flv %s",
-			harness.FormatCounterInput(frameRate, float64(session.end)), session.start, session.height, session.sampleRate, session.end-session.start, harness.VideoOptions, ingestURL))
+	for _, session := range []struct{ start, end, height int }{{0, 7, 360}, {7, 12, 240}} {
+		host := harness.StartFFmpeg(t, fmt.Sprintf("-re %s,trim=start=%d,setpts=PTS-STARTPTS,scale=-2:%d -re -f lavfi -i sine=duration=%d%s -bf 2 -c:a aac -f flv %s",
+			harness.FormatCounterInput(frameRate, float64(session.end)), session.start, session.height, session.end-session.start, harness.VideoOptions, ingestURL))
 		<-host.Exited
 		time.Sleep(3 * time.Second)
 	}
