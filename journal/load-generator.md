@@ -184,3 +184,20 @@ writing the request, a later response in the same read, and a request cancelled 
 | **The kernel's time where it is the answer's own, and otherwise the last poll that proved the answer absent** | Chosen. Such loops poll every 5 ms, and are allowed 20 ms. |
 
 An answer that is late while the client is stalled, and shares its read with a later one, cannot be decided by any client. The edge counts it.
+
+## Cheaper than the edges?
+
+The goal was a generator that takes less CPU time than the edges that it loads. **It is missed.** Without the continuous prefetch, the ratio fell from 1.37 to 1.18
+with 4 channels, and from 1.48 to 1.35 with 120, where the same process also runs the encoders. One loop with 1,400 viewers at 3,200 kbit/s over TLS took 0.81 cores,
+against 0.57 for their one edge:
+
+| Work | Share |
+|---|--:|
+| Decrypting, copying from the socket, and the CRC of each body | 17% + 8% + 6% |
+| The requests' writes, which on loopback run the edge's receive path | 19% |
+| The network model and the player | 22% |
+| Polling and sleeping | 13% |
+
+The first two rows mirror the edge's own work, and the third has no counterpart there. Reaching a ratio of 1 would take the whole first row, which means reading no
+media. TLS 1.3 allows skipping records, but a benchmark that checks no bytes is not worth its cores. Polling at a fixed tick would save the fourth row. It would also spare
+the edges their wake-ups of the generator, and so flatter them against earlier figures. Neither was built.
