@@ -31,6 +31,7 @@ type commonConfig struct {
 	httpsListen, tlsURL                   string
 	tlsCertificate, tlsKey                string
 	metricsListen, pprofListen            string
+	site                                  siteConfig
 	allowsPublicMetrics                   bool
 	logLevel                              slog.Level
 	logFormat                             string
@@ -85,6 +86,7 @@ func (c *commonConfig) addFlags(flags *pflag.FlagSet, role topology.Role) {
 	flags.StringVar(&c.tlsURL, "tls-url", "", "base `URL` at which clients reach --https-listen (default: derived from it)")
 	flags.StringVar(&c.tlsCertificate, "tls-certificate", "", "certificate chain `file` for clients, reloaded on change (default: <certificate-dir>/server.crt)")
 	flags.StringVar(&c.tlsKey, "tls-key", "", "private key `file` of --tls-certificate (default: <certificate-dir>/server.key)")
+	c.site.addFlags(flags, role)
 	flags.StringVar(&c.metricsListen, "metrics-listen", "", "`host:port` that serves /metrics instead of the HTTP listeners, to keep it private")
 	flags.BoolVar(&c.allowsPublicMetrics, "allow-public-metrics", false, "serve /metrics, which has no authentication, on HTTP listeners that are reachable outside loopback")
 	flags.StringVar(&c.pprofListen, "pprof-listen", "", "`host:port` that serves /debug/pprof/, without authentication")
@@ -117,7 +119,7 @@ func (c *commonConfig) resolve(flags *pflag.FlagSet, role topology.Role) (err er
 	c.url, c.tlsURL = c.expandBaseURL(c.url), c.expandBaseURL(c.tlsURL)
 	problems := []error{
 		validateLabel("name", c.name), validateLabel("zone", c.zone), validateLabel("machine", c.machine),
-		validateBaseURL("url", c.url), validateBaseURL("tls-url", c.tlsURL),
+		validateBaseURL("url", c.url), validateBaseURL("tls-url", c.tlsURL), c.site.resolve(),
 	}
 	if c.region != "" {
 		problems = append(problems, validateLabel("region", c.region))

@@ -56,6 +56,7 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 	config.GetCatalogConfirmationTime, config.Suspensions = catalog.ConfirmationTime, suspension.NewDetector(suspension.ReadBootTime)
 	tree := node.addFanout(fanout.Config{})
 	config.Watcher, config.IsBroadcasting = tree, node.addBroadcastHint(tree, func(name string) bool { return config.FindChannel(name).Exists })
+	config.Site = node.config.site.Site
 	config.Endpoints, config.Logger, config.Registerer = node.endpoints, node.logger, node.registry
 	node.addReplayWorkers(&config)
 	server, err := edge.New(config)

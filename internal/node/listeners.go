@@ -79,7 +79,7 @@ func (n *Node) setUpPeerServer() error {
 
 func (n *Node) setUpHTTP() (err error) {
 	config := &n.config
-	n.httpServer = newMuxServer(n.mux, n.logger)
+	n.httpServer = newMuxServer(config.site.wrapHandler(n.mux), n.logger)
 	n.addTask(func(ctx context.Context) {
 		<-ctx.Done()
 		n.httpServer.Close()
@@ -110,7 +110,7 @@ func (n *Node) setUpHTTP() (err error) {
 
 func (n *Node) serveHTTP(flagName, address string, tlsConfig *tls.Config) error {
 	listener, err := n.listen(flagName, address)
-	n.tasks = append(n.tasks, func(context.Context) error { return n.httpServer.Serve(listener, tlsConfig) })
+	n.tasks = append(n.tasks, func(context.Context) error { return n.httpServer.Serve(n.wrapHTTPListener(listener), tlsConfig) })
 	return err
 }
 

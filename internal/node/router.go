@@ -51,7 +51,7 @@ func (r *routerRole) setUp(node *Node) error {
 	server, err := router.New(router.Config{
 		Endpoints: node.endpoints, WatchPathPrefix: web.WatchPathPrefix, WorkerCount: int(r.workerCount), Logger: node.logger,
 		Region: node.self.Region, Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
-		IsBehindTLSProxy: node.config.isBehindTLSProxy(), CDNs: cdns, GetPathwayWeights: getWeights,
+		IsBehindTLSProxy: node.config.isBehindTLSProxy(), Site: node.config.site.Site, CDNs: cdns, GetPathwayWeights: getWeights,
 		FindLoad: func(nodeName string) *status.Load {
 			// An edge without playback keys refuses private channels, so it ranks as one that has stopped reporting.
 			if load := loads.FindLoad(nodeName); load != nil && (tokenKeys == nil || !load.LacksPlaybackKeys) {

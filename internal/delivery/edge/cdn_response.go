@@ -45,11 +45,7 @@ type sharedStream struct {
 	isMedia, isReusable bool
 	// needsVariables makes a playlist pass on the signed query, after which needsGzip compresses it.
 	needsVariables, needsGzip bool
-	source                    httpserver.ResponseSource
 }
-
-// expiringSharedStream is a sharedStream whose source is an httpserver.ExpiringSource.
-type expiringSharedStream struct{ *sharedStream }
 
 // sharedHeadKey holds everything that the head of a shared response depends on.
 type sharedHeadKey struct {
@@ -69,34 +65,17 @@ func (s *sharedStream) classifyRequest(kind hls.ResourceKind, isBlocking bool) {
 
 // Respond implements httpserver.Stream.
 func (s *sharedStream) Respond(source httpserver.ResponseSource, priority httpserver.Priority) {
-	s.source = source
-	if _, isExpiring := source.(httpserver.ExpiringSource); isExpiring {
-		s.Stream.Respond(expiringSharedStream{s}, priority)
-	} else {
-		s.Stream.Respond(s, priority)
-	}
+	s.Stream.Respond(httpserver.ConvertSource(source, s), priority)
 }
 
 // Begin implements httpserver.Stream. Only a HEAD request for a segment in progress gets here.
 func (s *sharedStream) Begin(response *httpserver.Response) {
 	s.isMedia = false
-	s.Stream.Begin(s.convertResponse(response))
+	s.Stream.Begin(s.ConvertResponse(response))
 }
 
-// Response implements httpserver.ResponseSource.
-func (s *sharedStream) Response() *httpserver.Response { return s.convertResponse(s.source.Response()) }
-
-// GetExpiry implements httpserver.ExpiringSource.
-func (s expiringSharedStream) GetExpiry() time.Time {
-	return s.source.(httpserver.ExpiringSource).GetExpiry()
-}
-
-// GetRefusal implements httpserver.ExpiringSource.
-func (s expiringSharedStream) GetRefusal() *httpserver.Response {
-	return s.convertResponse(s.source.(httpserver.ExpiringSource).GetRefusal())
-}
-
-func (s *sharedStream) convertResponse(response *httpserver.Response) *httpserver.Response {
+// ConvertResponse implements httpserver.ResponseConverter.
+func (s *sharedStream) ConvertResponse(response *httpserver.Response) *httpserver.Response {
 	key := sharedHeadKey{head: response.Head, status: response.Status(), cacheControl: frontend.PrivateField.Value}
 	switch status := response.Status(); {
 	case status < http.StatusMultipleChoices && s.isMedia:

@@ -75,6 +75,7 @@ type Config struct {
 	Socket    httpserver.SocketOptions
 	// NewReplayWorker is nil without an archive. readLink returns one worker's share of the link.
 	NewReplayWorker func(worker httpserver.Worker, readLink func() httpserver.Link) frontend.ReplayWorker
+	Site            frontend.Site
 	// Endpoints serves the other paths, such as /healthz and /metrics.
 	Endpoints  httpserver.Endpoints
 	Logger     *slog.Logger
@@ -110,7 +111,9 @@ func newWithHandler(config Config, newHandler func(*Edge, httpserver.Worker) htt
 	}
 	edge := newEdge(config, workerCount)
 	options := httpserver.Options{
-		NewHandler:        func(worker httpserver.Worker) httpserver.Handler { return newHandler(edge, worker) },
+		NewHandler: func(worker httpserver.Worker) httpserver.Handler {
+			return config.Site.WrapHandler(newHandler(edge, worker))
+		},
 		WorkerCount:       workerCount,
 		Socket:            config.Socket,
 		Logger:            config.Logger,

@@ -65,6 +65,7 @@ type Config struct {
 	TokenKeys *token.Keys
 	// IsBehindTLSProxy reports that clients use TLS even if their requests arrive in cleartext.
 	IsBehindTLSProxy bool
+	Site             frontend.Site
 	// Endpoints serves the other paths, such as /healthz and the watch page.
 	Endpoints httpserver.Endpoints
 	// WatchPathPrefix is the key of the watch page in Endpoints, which precedes the channel name in its path.
@@ -111,7 +112,7 @@ func New(config Config) (router *Router, err error) {
 	router.RefreshEdges()
 	router.Server, err = httpserver.NewServer(httpserver.DefaultKind(), httpserver.Options{
 		NewHandler: func(worker httpserver.Worker) httpserver.Handler {
-			return &handler{router, frontend.Dispatcher{Worker: worker, Endpoints: config.Endpoints}}
+			return config.Site.WrapHandler(&handler{router, frontend.Dispatcher{Worker: worker, Endpoints: config.Endpoints}})
 		},
 		WorkerCount: cmp.Or(config.WorkerCount, httpserver.CoreCount),
 		Socket:      httpserver.SocketOptions{UnsentLimit: unsentLimit},

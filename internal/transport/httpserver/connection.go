@@ -3,6 +3,7 @@ package httpserver
 import (
 	"errors"
 	"net/http"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -75,6 +76,8 @@ type connection struct {
 	progress  outputProgress
 	// index is the position in worker.connections.
 	index int
+	// proxiedClient is nil unless a PROXY header has named one.
+	proxiedClient *netip.Addr
 
 	http2          http2Protocol
 	initialSlots   [4]*stream

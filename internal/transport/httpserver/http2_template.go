@@ -80,9 +80,10 @@ func cutString(block []byte) (literal encodedPath, remainder []byte, isComplete 
 type requestTemplate struct {
 	shape blockShape
 	// sizeWithoutPath is the header list size less the length of the path's value.
-	sizeWithoutPath                                            int
-	method, acceptEncoding, ranges, cmcd, userAgent, cdnSecret string
-	isForwardedTLS                                             bool
+	sizeWithoutPath                                 int
+	method, acceptEncoding, ranges, cmcd, userAgent string
+	cdnSecret, origin, forwardedFor                 string
+	isForwardedTLS                                  bool
 }
 
 // pathCache maps Huffman-coded paths to their text. A path replaces any other with the same index.
@@ -125,6 +126,7 @@ func (d *headerDecoder) decodeBlock(block []byte, fields *fieldCollector, paths 
 		request.Method, request.AcceptEncoding = template.method, template.acceptEncoding
 		request.Range, request.CMCD, request.UserAgent = template.ranges, template.cmcd, template.userAgent
 		request.IsForwardedTLS, request.CDNSecret = template.isForwardedTLS, template.cdnSecret
+		request.Origin, request.ForwardedFor = template.origin, template.forwardedFor
 		return err
 	}
 	*template = requestTemplate{}
@@ -137,7 +139,10 @@ func (d *headerDecoder) decodeBlock(block []byte, fields *fieldCollector, paths 
 		}
 	}
 	if isSplit && fields.isValid() && fields.size <= maxHeadSize && request.IfNoneMatch == "" && request.contentLengths == nil {
-		*template = requestTemplate{shape, fields.size - fields.pathSize, request.Method, request.AcceptEncoding, request.Range, request.CMCD, request.UserAgent, request.CDNSecret, request.IsForwardedTLS}
+		*template = requestTemplate{
+			shape, fields.size - fields.pathSize, request.Method, request.AcceptEncoding, request.Range, request.CMCD, request.UserAgent,
+			request.CDNSecret, request.Origin, request.ForwardedFor, request.IsForwardedTLS,
+		}
 	}
 	return d.decoder.Close()
 }

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync"
 	"syscall"
 
 	"vaselka/internal/transport/eventloop"
+	"vaselka/internal/transport/proxy"
 	"vaselka/internal/transport/wait"
 )
 
@@ -67,6 +69,10 @@ func NewLoopServer(options Options) (*LoopServer, error) {
 
 // Serve implements Server. The first worker accepts the connections of all workers.
 func (s *LoopServer) Serve(listener net.Listener, tlsConfig *tls.Config) error {
+	proxied, _ := listener.(*proxy.Listener)
+	if proxied != nil {
+		listener = proxied.Listener
+	}
 	if err := s.options.Socket.checkListener(listener); err != nil {
 		return err
 	}
@@ -84,7 +90,9 @@ func (s *LoopServer) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 			switch {
 			case err != nil:
 				s.options.Logger.Warn("cannot accept a connection", "address", listener.Addr(), "error", err)
-			case !s.assignSocket(socket, tlsConfig):
+			case proxied != nil && proxied.Trusted.Contains(readPeerAddress(socket.Descriptor)):
+				go s.assignProxiedSocket(proxied, socket, tlsConfig)
+			case !s.assignSocket(socket, tlsConfig, nil):
 				_ = syscall.Close(socket.Descriptor)
 			case s.connectionCount() >= s.connectionLimit-s.connectionLimit/100:
 				acceptor.Yield() // Connections arrive faster than the workers evict others.
@@ -114,7 +122,7 @@ func runOnLoop(loop *eventloop.Loop, task func()) bool {
 }
 
 // assignSocket hands socket to the worker that has the fewest connections, and returns false if it cannot.
-func (s *LoopServer) assignSocket(socket eventloop.Socket, tlsConfig *tls.Config) bool {
+func (s *LoopServer) assignSocket(socket eventloop.Socket, tlsConfig *tls.Config, proxiedClient *netip.Addr) bool {
 	connectionCount := s.connectionCount()
 	if connectionCount >= s.connectionLimit {
 		s.metrics.countClose(closeConnectionLimit)
@@ -130,7 +138,7 @@ func (s *LoopServer) assignSocket(socket eventloop.Socket, tlsConfig *tls.Config
 		worker.Post(worker.evictConnection)
 	}
 	worker.connectionCount.Add(1)
-	return worker.loop.PostSetup(func() { worker.adopt(socket, tlsConfig) })
+	return worker.loop.PostSetup(func() { worker.adopt(socket, tlsConfig, proxiedClient) })
 }
 
 func (s *LoopServer) connectionCount() int {

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"crypto/tls"
 	"net/http"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -67,10 +68,11 @@ func (w *loopWorker) Post(task func()) bool { return w.loop.Post(task) }
 
 func (w *loopWorker) SetBudget(budget time.Duration) { w.loop.SetBudget(budget) }
 
-func (w *loopWorker) adopt(socket eventloop.Socket, tlsConfig *tls.Config) {
+func (w *loopWorker) adopt(socket eventloop.Socket, tlsConfig *tls.Config, proxiedClient *netip.Addr) {
 	// The options are valid, so this fails only if the client has already gone, which the first read reports.
 	_ = w.options.Socket.applyToDescriptor(socket.Descriptor)
 	c := newConnection(w, tlsConfig != nil)
+	c.proxiedClient = proxiedClient
 	if err := w.loop.Adopt(&c.conn, socket, tlsConfig, c); err != nil {
 		w.connectionCount.Add(-1)
 		w.options.Logger.Warn("cannot register a connection", "error", err)

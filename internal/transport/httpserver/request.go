@@ -24,6 +24,8 @@ type Request struct {
 	IfNoneMatch    string
 	UserAgent      string
 	CDNSecret      string
+	Origin         string
+	ForwardedFor   string
 	IsTLS, IsHTTP2 bool
 	// IsForwardedTLS means that X-Forwarded-Proto or Forwarded names https. Any client can send those.
 	IsForwardedTLS bool
@@ -35,7 +37,7 @@ type Request struct {
 
 	contentLengths []string
 	// joined holds the lists of the fields that were repeated.
-	joined struct{ acceptEncoding, ranges, cmcd, ifNoneMatch strings.Builder }
+	joined struct{ acceptEncoding, ranges, cmcd, ifNoneMatch, forwardedFor strings.Builder }
 }
 
 // setTarget returns false unless target is in origin form, absolute form or asterisk form.
@@ -70,6 +72,10 @@ func (r *Request) addField(name, value string) {
 		r.UserAgent = value
 	case "vaselka-cdn-secret":
 		r.CDNSecret = value
+	case "origin":
+		r.Origin = value
+	case "x-forwarded-for":
+		r.ForwardedFor = joinValues(&r.joined.forwardedFor, r.ForwardedFor, value)
 	case "x-forwarded-proto":
 		r.IsForwardedTLS = r.IsForwardedTLS || strings.HasPrefix(strings.ToLower(value), "https")
 	case "forwarded":

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"vaselka/internal/transport/proxy"
 )
 
 // StandardServer is a Server on net/http. A worker is a mutex that request goroutines take in turn.
@@ -75,10 +77,14 @@ func NewStandardServer(options Options) *StandardServer {
 
 // Serve implements Server.
 func (s *StandardServer) Serve(listener net.Listener, tlsConfig *tls.Config) error {
-	if err := s.options.Socket.checkListener(listener); err != nil {
+	socketListener := &listener
+	if proxied, isProxied := listener.(*proxy.Listener); isProxied {
+		socketListener = &proxied.Listener
+	}
+	if err := s.options.Socket.checkListener(*socketListener); err != nil {
 		return err
 	}
-	listener = configuredListener{listener, s.options.Socket}
+	*socketListener = configuredListener{*socketListener, s.options.Socket}
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, prepareTLSConfig(tlsConfig))
 	}

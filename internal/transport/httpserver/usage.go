@@ -3,8 +3,6 @@ package httpserver
 import (
 	"net/netip"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Connection tells a Session what its connection has cost. Its methods must be called on the session's worker, and
@@ -66,14 +64,10 @@ type Link struct {
 func (c *connection) Output() Output { return c.output }
 
 func (c *connection) ReadPeerAddress() netip.Addr {
-	peer, _ := unix.Getpeername(c.conn.Descriptor())
-	switch peer := peer.(type) {
-	case *unix.SockaddrInet4:
-		return netip.AddrFrom4(peer.Addr)
-	case *unix.SockaddrInet6:
-		return netip.AddrFrom16(peer.Addr)
+	if c.proxiedClient != nil {
+		return *c.proxiedClient
 	}
-	return netip.Addr{}
+	return readPeerAddress(c.conn.Descriptor())
 }
 
 func (w *loopWorker) Usage() Usage {

@@ -206,3 +206,6 @@ func (s *socket) pauseReading() {
 		s.conn.SetReadingPaused(true)
 	}
 }
+
+// reportMetric marks the playlists of a CDN, of whose Server-Timing a player needs all.
+const reportMetric = "report;"

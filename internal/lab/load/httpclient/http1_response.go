@@ -101,7 +101,7 @@ func (p *responseParser) parseField(name, value []byte, header *Header) (err err
 	case isEqualFold(name, "connection"):
 		p.closesConnection = isEqualFold(value, "close")
 	case header.Status != http.StatusOK || p.readsAllHeaders || isEqualFold(name, cmsdName) ||
-		isEqualFold(name, serverTimingName) && bytes.Contains(value, []byte(upstreamMetric)):
+		isEqualFold(name, serverTimingName) && (header.ServerTiming != "" || bytes.Contains(value, []byte(upstreamMetric)) || bytes.Contains(value, []byte(reportMetric))):
 		header.setField(string(name), string(value))
 	}
 	return nil

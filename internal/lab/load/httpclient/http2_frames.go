@@ -44,9 +44,9 @@ type frameReader struct {
 	header     Header
 	endsStream bool
 	// readsAllFields is set for a block whose fields are needed although its status is 200.
-	readsAllFields   bool
-	blockCount       int
-	hasUpstreamDelay bool
+	readsAllFields bool
+	blockCount     int
+	needsTiming    bool
 	// An edge repeats cmsd in every playlist while its machine is busy, which is the worst time to decode each block.
 	cmsd        string
 	encodedCMSD []byte
@@ -198,7 +198,7 @@ func (c *http2Conn) startHeaderBlock(frame http2.FrameHeader, fragment []byte) {
 		c.header.CMSDDynamic = c.cmsd
 	}
 	c.readsAllFields = c.target.ReadsAllHeaders || hasCMSD && c.header.CMSDDynamic == "" ||
-		c.hasUpstreamDelay || c.blockCount < sampledBlockInterval || c.blockCount%sampledBlockInterval == 0
+		c.needsTiming || c.blockCount < sampledBlockInterval || c.blockCount%sampledBlockInterval == 0
 	c.blockCount++
 	isWhole := frame.Flags.Has(http2.FlagHeadersEndHeaders) && len(fragment) > 1
 	if isWhole && c.isTableEmpty && fragment[0] == indexedStatusOK && !c.readsAllFields {
@@ -249,8 +249,8 @@ func (c *http2Conn) handleField(field hpack.HeaderField) {
 		c.decoder.SetEmitEnabled(c.header.Status != http.StatusOK || c.readsAllFields || c.cmsd != "")
 	case field.Name == cmsdName:
 		c.header.CMSDDynamic, c.cmsd, c.encodedCMSD = field.Value, field.Value, appendLiteral(nil, 0, field.Value)[1:]
-	case field.Name == serverTimingName && strings.Contains(field.Value, upstreamMetric):
-		c.hasUpstreamDelay = true
+	case field.Name == serverTimingName && (c.needsTiming || strings.Contains(field.Value, upstreamMetric) || strings.Contains(field.Value, reportMetric)):
+		c.needsTiming = true
 		c.header.setField(field.Name, field.Value)
 	case c.header.Status != http.StatusOK || c.target.ReadsAllHeaders:
 		c.header.setField(field.Name, field.Value)

@@ -177,6 +177,9 @@ func (d *download) finishBody() (document viewer.Document, err error) {
 		if d.transport.network.readsSendTimes {
 			document.SendTime = player.ParseSendTime(d.header.ServerTiming)
 		}
+		if d.request.Source.IsOnCDN() {
+			d.readCDNFields(&document)
+		}
 		return document, parsed.Err
 	case player.RequestSegment:
 		if d.hasPartialPart {
