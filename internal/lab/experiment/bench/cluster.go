@@ -27,7 +27,12 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	if r.archiveServer != nil {
 		config.ArchiveURL = r.archiveServer.ArchiveURL
 	}
+	addCDNFlags, err := r.prepareCDNs()
+	if err != nil {
+		return err
+	}
 	config.ConfigureNode = func(node *launcher.NodeConfig) {
+		addCDNFlags(node)
 		if r.archiveServer != nil {
 			node.Environment = append(node.Environment, s3server.ListCredentials()...)
 		}

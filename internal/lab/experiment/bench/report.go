@@ -51,6 +51,7 @@ type Report struct {
 
 	Traffic loadgen.Traffic `json:"traffic"`
 	Packets tun.Statistics  `json:"packet_shaper,omitzero"`
+	Caches  []CacheResult   `json:"caches,omitempty"`
 	// Roles has an entry for each node role, and for the benchmark's own processes.
 	Roles map[string]RoleUsage `json:"roles"`
 	// EdgeIngressRatio is the bytes that edges received from their parents over those that viewers received.
@@ -87,6 +88,7 @@ func buildReport(results []*ShardResult) *Report {
 	lateSessionCount, lateDelays := 0, report.Histogram{}
 	for _, result := range results {
 		built.addUsage(result)
+		built.Caches = append(built.Caches, result.Caches...)
 		for _, failure := range result.Failures {
 			built.addFailure(failure)
 		}
@@ -167,7 +169,7 @@ func (r *Report) checkHistory(directory string) {
 			ViewerCount: metrics.ViewerCount, MedianLatencySeconds: metrics.MedianLatencySeconds, MedianStallRatio: metrics.MedianStallRatio,
 		}
 	}
-	verdict, err := checker.Check(directory, checker.Options{Summary: &summary})
+	verdict, err := checker.Check(directory, checker.Options{Summary: &summary, CDNTierCount: countMostTiers(r.Caches)})
 	if err != nil {
 		r.addFailure("the history was not checked: " + err.Error())
 		return

@@ -51,7 +51,8 @@ type ShardResult struct {
 	// ElapsedSeconds is less than DurationSeconds if the process was interrupted.
 	ElapsedSeconds float64 `json:"elapsed_seconds"`
 	// Failures describes the encoders or viewers that stopped, a fault that was not injected, and a lost history.
-	Failures []string `json:"failures,omitempty"`
+	Failures []string      `json:"failures,omitempty"`
+	Caches   []CacheResult `json:"caches,omitempty"`
 	// Load and Weights are nil in a process without viewers.
 	Load    *loadgen.Result    `json:"load,omitempty"`
 	Weights map[string]float64 `json:"weights,omitempty"`

@@ -53,6 +53,7 @@ type run struct {
 	injector *chaos.Injector
 	// archiveServer is nil unless the scenario has faults of the archive's store.
 	archiveServer *s3server.Server
+	cdns          []*localCDN
 	// uplinks is nil unless the scenario shapes the hosts' links.
 	uplinks *tun.Network
 
@@ -147,6 +148,10 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 			return nil, err
 		}
 		defer r.cluster.Stop()
+		defer r.closeCDNs()
+		if err := r.startCDNs(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if err := r.connect(); err != nil {
 		return nil, err
@@ -238,6 +243,9 @@ func (r *run) measure(ctx context.Context) (_ *ShardResult, err error) {
 	tasks.Go(func() { result.Generator, result.Nodes = r.measureUsage(runContext) })
 	if machine := r.options.Machine; machine != nil {
 		tasks.Go(func() { r.addFailure(machine.Run(ctx, r.recorder)) })
+	}
+	if len(r.cdns) > 0 {
+		tasks.Go(func() { result.Caches = r.runCDNs(runContext) })
 	}
 	if r.uplinks != nil {
 		tasks.Go(func() { r.replayUplinks(runContext) })

@@ -22,6 +22,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 			return err
 		}
 		r.writeTraffic(output)
+		writeCaches(output, r.Caches)
 	}
 	if err := r.writeRoles(output); err != nil {
 		return err
@@ -76,6 +77,9 @@ func (r *Report) writeTraffic(output io.Writer) {
 	}
 	if r.Traffic.Swipes.Count > 0 {
 		fmt.Fprintf(output, "swipes: %v\n", r.Traffic.Swipes)
+	}
+	if r.Traffic.Rewinds.Count > 0 {
+		fmt.Fprintf(output, "rewinds: %v\n", r.Traffic.Rewinds)
 	}
 	r.DeliveryDelay.write(output, "delivery delay")
 	r.SocketDelay.write(output, "socket delay")

@@ -71,6 +71,7 @@ type Scenario struct {
 	ProbeCount int     `yaml:"probes"`
 	History    History `yaml:"history"`
 	Cluster    Cluster `yaml:"cluster"`
+	CDNs       []CDN   `yaml:"cdns"`
 	// Faults are injected in order, each once the cluster has recovered from the previous one.
 	Faults []Fault `yaml:"faults"`
 }

@@ -99,6 +99,9 @@ func (s *Scenario) validate(lines fieldLines) error {
 	for index := range s.Links {
 		s.validateLink(v, index)
 	}
+	for index := range s.CDNs {
+		s.validateCDN(v, index)
+	}
 	for index := range s.Faults {
 		s.validateFault(v, index)
 	}

@@ -1,0 +1,10 @@
+# One cache with all viewers.
+duration: 80s
+channels: {count: 1}
+cluster: {controls: 1, origins: 3, relays: 1, edges: 2}
+probes: 2
+history: {viewers: 30}
+audiences:
+  - {viewers: 1000, ramp: 10s}
+cdns:
+  - {name: a, tiers: [varnish]}
