@@ -1,6 +1,7 @@
 // Moves to another edge while the active connection works: back to the primary, or away from an edge that is slow or
 // asks its viewers to leave.
 
+import { RungSelector } from "./abr/selector.js";
 import { activateConnection, addJitter, closeConnection, findConnection, migrationInterval } from "./connection.js";
 import { endFailover, openConnection, recordEdgeFailure, staleTimeout } from "./failover.js";
 import { type Connection, Migration, type Session } from "./state.js";
@@ -51,6 +52,8 @@ export function finishMigration(session: Session, now: Duration, connection: Con
   const { migration } = session;
   const hint = session.playlist?.hint ?? 0;
   if (migration.needsLead ? order > 0 && migration.leadPosition === hint : order >= 0) {
+    // The selector has taken the CDN's delay for a queue on the link.
+    if (migration.needsLead && session.pathway.isSlow) session.strategy.selector = new RungSelector(session.player.getRandom);
     activateConnection(session, now, connection);
     endFailover(session, now, connection);
     return true;
