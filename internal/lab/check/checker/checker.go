@@ -149,8 +149,11 @@ func (c *checker) handleResponse(source int, response *history.Response) {
 	if !isKnown {
 		return
 	}
-	if resource.isOnCDN && response.Status == http.StatusNotFound && response.RetryAfter != "" {
-		response.Status = http.StatusServiceUnavailable // The retry-later that a cache can share.
+	if resource.isOnCDN {
+		c.faults.cdnLifetime = time.Duration(max(c.options.CDNTierCount, 1)) * tierLifetime
+		if response.Status == http.StatusNotFound && response.RetryAfter != "" {
+			response.Status = http.StatusServiceUnavailable // The retry-later that a cache can share.
+		}
 	}
 	e := &exchange{
 		Response: response, resource: resource, source: source,

@@ -24,6 +24,8 @@ type faultEntry struct {
 
 // faultLog lists faults in the order in which they started. An effect belongs to the latest fault before its end.
 type faultLog struct {
+	// cdnLifetime is the time for which a deleted channel's playlists can still arrive. It is 0 until a client has used a CDN.
+	cdnLifetime time.Duration
 	entries []*faultEntry
 	// causes omits the background faults.
 	causes     []*faultEntry
@@ -100,6 +102,7 @@ func (r *Report) WasUnreachable(servers []string, start, end history.Time) bool 
 }
 
 func (l *faultLog) isDeleted(channel string, span period) bool {
+	span.start = span.start.Add(-l.cdnLifetime)
 	return l.hasOverlap(span, func(fault *history.Fault) bool { return fault.DeletedChannel == channel || fault.DeletesAllChannels })
 }
 

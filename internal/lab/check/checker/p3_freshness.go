@@ -57,7 +57,7 @@ func (e *exchange) getAnswerDeadline() time.Duration {
 // getCacheLifetime returns the age that caches may have added to a playlist. A CDN must not reuse a plain one.
 func (c *checker) getCacheLifetime(e *exchange) time.Duration {
 	if e.isOnCDN && e.isBlocking {
-		return max(c.options.CacheLifetime, time.Duration(max(c.options.CDNTierCount, 1))*tierLifetime)
+		return max(c.options.CacheLifetime, c.faults.cdnLifetime)
 	}
 	return c.options.CacheLifetime
 }

@@ -15,7 +15,7 @@ type behavior struct {
 	statuses []int
 	// ignoresNoStore leaves only "private" to keep a response out of the cache.
 	ignoresNoStore bool
-	// defaultLifetime applies to a response without max-age.
+	// defaultLifetime applies to a response without max-age, other than a 5xx.
 	defaultLifetime time.Duration
 	// minErrorLifetime applies to 404 and 5xx, whatever Cache-Control says.
 	minErrorLifetime time.Duration
@@ -42,6 +42,9 @@ var behaviors = map[Kind]behavior{
 // selectLifetime returns 0 for a response that no other request may get.
 func (b *behavior) selectLifetime(stored *object) time.Duration {
 	lifetime, control := b.defaultLifetime, stored.header.Get("Cache-Control")
+	if stored.status >= http.StatusInternalServerError {
+		lifetime = 0
+	}
 	for directive := range strings.SplitSeq(control, ",") {
 		if digits, isFound := strings.CutPrefix(strings.TrimSpace(directive), "max-age="); isFound {
 			seconds, _ := strconv.Atoi(digits) // A malformed value means stale.
