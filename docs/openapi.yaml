@@ -484,6 +484,7 @@ components:
             transcoder_node: { type: string, description: "The node that runs ffmpeg, if it is not the host's" }
             transcoder_dropped_share: { type: number, description: Recent share of the decodable pictures that the transcoder dropped }
             undecodable_share: { type: number, description: Recent share of the host's pictures that cannot be decoded }
+            incompatibility: { type: string, description: What phones may not play in a stream that is passed through }
             repair_problem: { type: string, description: Why a stream that is passed through has lost video }
             format_unsupported: { type: boolean, description: The format of the host's stream causes the problem }
             srt_latency_seconds: { type: number, description: The longest wait for a lost SRT packet }

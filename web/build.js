@@ -10,7 +10,7 @@ import { buildSync } from "esbuild";
 
 /** A module is built from {name}/index.ts, and a page from {name}/{name}.html, .css and .ts. */
 const moduleNames = ["player", "publisher"];
-const pageNames = ["watch", "host"];
+const pageNames = ["watch", "host", "self-test"];
 
 /** @param {string} entryPoint */
 function bundleSource(entryPoint) {

@@ -38,6 +38,7 @@ func WatchAssets(hasArchive bool) []Asset {
 	}
 	return []Asset{
 		newPageAsset("watch", watchPage), newModuleAsset("player", "player"), newModuleAsset("player", "timeline"),
+		newPageAsset("self-test", readBuiltFile("self-test.html")),
 		newPageAsset("host", readBuiltFile("host.html")), newModuleAsset("publisher", "publisher"),
 	}
 }

@@ -55,6 +55,7 @@ func diagnoseIngest(tree []admin.TreeNode, writer *status.Writer) admin.Health {
 		addFinding(input.UndecodableShare > maxDroppedShare, admin.HealthHost,
 			"%.0f%% of the encoder's frames cannot be decoded", 100*input.UndecodableShare)
 		addFinding(input.RepairProblem != "", admin.HealthHost, "%s", input.RepairProblem)
+		addFinding(input.Incompatibility != "", admin.HealthHost, "the stream is passed through with %s, which iPhones may not play", input.Incompatibility)
 		addFinding(input.IsFormatUnsupported, admin.HealthHost, "on %s, %s", node.Name, input.Problem)
 		transcoderNode := cmp.Or(input.TranscoderNode, node.Name)
 		addFinding(input.TranscoderDelaySeconds > maxQueueSeconds, admin.HealthCluster,

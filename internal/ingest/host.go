@@ -165,6 +165,9 @@ func (h *host) buildReport() *status.Ingest {
 	}
 	report.UplinkDelaySeconds, report.SRTLatencySeconds = h.classifier.QueueDelay().Seconds(), h.retransmissionWait.Seconds()
 	report.SourceDelaySeconds, report.IsSourceDelayMeasured = sourceDelay.Duration.Seconds()+report.TranscoderDelaySeconds, sourceDelay.IsMeasured
+	if !report.IsTranscoded {
+		report.Incompatibility = describeIncompatibility(&h.input.declared)
+	}
 	h.repairs.fillReport(&report)
 	h.intervals.fillReport(&report, h.backlog.pauses)
 	return &report

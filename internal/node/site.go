@@ -43,7 +43,7 @@ func (c *siteConfig) resolve() (err error) {
 	}
 	prefix := strings.TrimSuffix(c.PathPrefix, "/")
 	firstSegment, _, _ := strings.Cut(strings.TrimPrefix(prefix, "/"), "/")
-	isOwnPath := slices.Contains([]string{"live", "t", "cdn", "long-hold", "replay", "watch", "host"}, firstSegment)
+	isOwnPath := slices.Contains([]string{"live", "t", "cdn", "long-hold", "replay", "watch", "host", "self-test"}, firstSegment)
 	if prefix != "" && (prefix != path.Clean("/"+prefix) || validateBaseURL("path-prefix", "http://host"+prefix) != nil || isOwnPath) {
 		return fmt.Errorf("--path-prefix is %q, expected a path such as /video that does not start like one of the node's own", c.PathPrefix)
 	}

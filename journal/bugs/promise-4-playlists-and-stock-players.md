@@ -4,10 +4,10 @@
 
 | Case | Why it stays |
 |---|---|
-| A blocking request is held for 400 ms, and not for three target durations | P3 requires an answer within 600 ms. A request without `_HLS_part` waits for a whole segment of 1 s, so it cannot meet both. |
+| A blocking request is held for 400 ms, and not for three target durations | P3 requires an answer within 600 ms. A request without `_HLS_part` waits for a whole segment of 1 s, so it cannot meet both. A URL can now opt into the long hold. |
 | A new timeline replaces the playlist | It begins only when the previous log cannot be read. Continuing its playlist would list parts that are gone (P1), or reuse numbers (P2). |
 | A deleted channel's segments leave early | A deletion must take effect within 2 s. |
-| `EXT-X-INDEPENDENT-SEGMENTS` comes and goes | The host decides where keyframes are, so a constant tag would be false. Without it, players find no keyframe in segments that are listed without parts ([MEDIA-17](media-17-segment-is-not-a-keyframe.md)). Playlists that list all parts could omit it. That was not tried: the manual has promised the tag, and the stock players were measured with it. |
+| `EXT-X-INDEPENDENT-SEGMENTS` came and went (fixed) | The host decides where keyframes are, so a constant tag would be false. Without it, players find no keyframe in segments that are listed without parts ([MEDIA-17](media-17-segment-is-not-a-keyframe.md)). The playlists of stock players list all parts, and now omit it. ExoPlayer was measured only with the tag. |
 | VLC 3 stops at a discontinuity in fMP4 | P4 requires that mark. `--loop` works around it. |
 | ExoPlayer with its defaults stops when its edge crashes | The player decides that without a request to the cluster. The [documented settings](../../docs/playback.md#exoplayer) reload it. |
 | ffmpeg exits after 3.6 s of 503 | P3 forbids the alternative, a stale playlist that is presented as fresh. |

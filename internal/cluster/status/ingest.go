@@ -14,6 +14,8 @@ type Ingest struct {
 	TranscoderDroppedShare float64 `json:"transcoder_dropped_share,omitempty"`
 	// UndecodableShare is the recent share of the host's pictures that are damaged, or refer to a missing one.
 	UndecodableShare float64 `json:"undecodable_share,omitempty"`
+	// Incompatibility names what phones may not play in a stream that is passed through.
+	Incompatibility string `json:"incompatibility,omitempty"`
 	// RepairProblem says why a stream that is passed through has lost video that transcoding would have kept.
 	RepairProblem string `json:"repair_problem,omitempty"`
 	// IsFormatUnsupported reports that the format of the host's stream causes Problem.

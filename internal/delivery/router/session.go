@@ -97,7 +97,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
 	edges := s.assignment.takeEdges(edgeSetKey{target.Channel, query.Get("location")}, request.LatestArrival)
 	isTLS := isClientOnTLS(request, config.IsBehindTLSProxy)
-	parsed := playlistRequest{target, query, isTLS, request.AcceptsEncoding("gzip"), shouldSteer(query, request.UserAgent), edges}
+	parsed := playlistRequest{target, query, isTLS, request.AcceptsEncoding("gzip"), shouldSteer(query, request), edges}
 	if ladder := config.CachedLadder(target.Channel); len(ladder) > 0 {
 		s.recordPlayerReport(target.Channel, cmp.Or(request.CMCD, query.Get("CMCD")), request.LatestArrival)
 		return s.router.buildPlaylist(parsed, ladder)

@@ -17,6 +17,7 @@ import (
 
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/httpserver"
 )
 
 type testResponse struct {
@@ -109,10 +110,11 @@ func TestSteeringReplacesADrainingEdge(t *testing.T) {
 }
 
 func TestBrowsersAreSteeredOnlyOnRequest(t *testing.T) {
-	assert.False(t, shouldSteer(nil, "Mozilla/5.0 (X11; Linux x86_64)"))
-	assert.True(t, shouldSteer(url.Values{"steering": {"1"}}, "Mozilla/5.0 (X11; Linux x86_64)"))
-	assert.True(t, shouldSteer(nil, "AppleCoreMedia/1.0.0"))
-	assert.False(t, shouldSteer(url.Values{"steering": {"0"}}, "AppleCoreMedia/1.0.0"))
+	assert.False(t, shouldSteer(nil, &httpserver.Request{UserAgent: "Mozilla/5.0 (X11; Linux x86_64)"}))
+	assert.True(t, shouldSteer(url.Values{"steering": {"1"}}, &httpserver.Request{UserAgent: "Mozilla/5.0 (X11; Linux x86_64)"}))
+	assert.True(t, shouldSteer(nil, &httpserver.Request{UserAgent: "Mozilla/5.0 (iPhone)", HasPlaybackSession: true}))
+	assert.True(t, shouldSteer(nil, &httpserver.Request{UserAgent: "AppleCoreMedia/1.0.0"}))
+	assert.False(t, shouldSteer(url.Values{"steering": {"0"}}, &httpserver.Request{UserAgent: "AppleCoreMedia/1.0.0"}))
 }
 
 func TestEveryPlaylistURLNamesItsStream(t *testing.T) {

@@ -34,13 +34,14 @@ var steeringHead = httpserver.NewHead(http.StatusOK, []httpserver.Field{
 })
 
 // shouldSteer leaves browsers out unless the query decides. Shaka and video.js change to a redundant variant at once,
-// but stall on a failed pathway (journal/stock-players.md).
-func shouldSteer(query url.Values, userAgent string) bool {
+// but stall on a failed pathway (journal/stock-players.md). Apple's player needs pathways, because a rendition report
+// cannot name another edge's playlists, and it expects one for every variant of its own pathway.
+func shouldSteer(query url.Values, request *httpserver.Request) bool {
 	if value := query.Get("steering"); value != "" {
 		isRequested, _ := strconv.ParseBool(value) // Any other text is false.
 		return isRequested
 	}
-	return !strings.HasPrefix(userAgent, "Mozilla/")
+	return request.HasPlaybackSession || !strings.HasPrefix(request.UserAgent, "Mozilla/")
 }
 
 // steeringState is what a steering URI carries besides the viewer's pathways.

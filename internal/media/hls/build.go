@@ -69,7 +69,8 @@ func buildMediaPlaylist(records []*media.Record, rung string, isCompact bool) *M
 		playlist.PreloadHint = names.formatPart(last.Timeline, rung, last.NextPosition(), false)
 		playlist.RenditionReports = buildRenditionReports(&last.Header, rung)
 	}
-	playlist.HasIndependentSegments = areSegmentsIndependent(listed, rung)
+	// HLS forbids the tag to change, and the host decides where keyframes are. Where all parts are listed, they have that mark.
+	playlist.HasIndependentSegments = isCompact && areSegmentsIndependent(listed, rung)
 	playlist.LadderChangeSequence = findLadderChange(listed)
 	remainingDuration := sumDurations(listed)
 	playlist.Segments = slices.Grow(playlist.Segments, min(len(listed), int(last.Sequence-firstSequence)+1))

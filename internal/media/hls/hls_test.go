@@ -30,7 +30,6 @@ func TestRenderLossAndRecovery(t *testing.T) {
 #EXT-X-PART-INF:PART-TARGET=0.2
 #EXT-X-MEDIA-SEQUENCE:100
 #EXT-X-DISCONTINUITY-SEQUENCE:0
-#EXT-X-INDEPENDENT-SEGMENTS
 #EXT-X-MAP:URI="00000000000000ab/240p/init-0000000000000001.mp4"
 #EXT-X-PROGRAM-DATE-TIME:2027-01-07T12:00:00.000Z
 #EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/100.0.m4s",INDEPENDENT=YES
@@ -281,8 +280,9 @@ func TestDeltaUpdateSkipsHalfOfTheWindowUntilTheEnd(t *testing.T) {
 func TestSegmentsAreDeclaredIndependentOnlyIfAllAre(t *testing.T) {
 	log := mediatest.NewLog(1, 100)
 	log.AppendParts(6).Parts[0].IsIndependent = false
-	assert.False(t, hls.BuildMediaPlaylist(log.Records, "240p").HasIndependentSegments)
-	assert.True(t, hls.BuildMediaPlaylist(log.Records, "480p").HasIndependentSegments)
+	assert.False(t, hls.BuildCompactMediaPlaylist(log.Records, "240p").HasIndependentSegments)
+	assert.True(t, hls.BuildCompactMediaPlaylist(log.Records, "480p").HasIndependentSegments)
+	assert.False(t, hls.BuildMediaPlaylist(log.Records, "480p").HasIndependentSegments, "a stock player's playlist could not keep the tag")
 }
 
 func TestCueIsListedWhileItOverlapsTheWindow(t *testing.T) {

@@ -83,7 +83,7 @@ type requestTemplate struct {
 	sizeWithoutPath                                 int
 	method, acceptEncoding, ranges, cmcd, userAgent string
 	cdnSecret, origin, forwardedFor                 string
-	isForwardedTLS                                  bool
+	isForwardedTLS, hasPlaybackSession              bool
 }
 
 // pathCache maps Huffman-coded paths to their text. A path replaces any other with the same index.
@@ -126,7 +126,7 @@ func (d *headerDecoder) decodeBlock(block []byte, fields *fieldCollector, paths 
 		request.Method, request.AcceptEncoding = template.method, template.acceptEncoding
 		request.Range, request.CMCD, request.UserAgent = template.ranges, template.cmcd, template.userAgent
 		request.IsForwardedTLS, request.CDNSecret = template.isForwardedTLS, template.cdnSecret
-		request.Origin, request.ForwardedFor = template.origin, template.forwardedFor
+		request.Origin, request.ForwardedFor, request.HasPlaybackSession = template.origin, template.forwardedFor, template.hasPlaybackSession
 		return err
 	}
 	*template = requestTemplate{}
@@ -141,7 +141,7 @@ func (d *headerDecoder) decodeBlock(block []byte, fields *fieldCollector, paths 
 	if isSplit && fields.isValid() && fields.size <= maxHeadSize && request.IfNoneMatch == "" && request.contentLengths == nil {
 		*template = requestTemplate{
 			shape, fields.size - fields.pathSize, request.Method, request.AcceptEncoding, request.Range, request.CMCD, request.UserAgent,
-			request.CDNSecret, request.Origin, request.ForwardedFor, request.IsForwardedTLS,
+			request.CDNSecret, request.Origin, request.ForwardedFor, request.IsForwardedTLS, request.HasPlaybackSession,
 		}
 	}
 	return d.decoder.Close()

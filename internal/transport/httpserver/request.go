@@ -29,6 +29,8 @@ type Request struct {
 	IsTLS, IsHTTP2 bool
 	// IsForwardedTLS means that X-Forwarded-Proto or Forwarded names https. Any client can send those.
 	IsForwardedTLS bool
+	// HasPlaybackSession reports X-Playback-Session-Id, which Apple's player sends also from within Safari.
+	HasPlaybackSession bool
 	// IsHTTP10 means that the client cannot tell the end of a streamed body from a failure of the server.
 	IsHTTP10 bool
 	// The request reached this machine between EarliestArrival and LatestArrival.
@@ -72,6 +74,8 @@ func (r *Request) addField(name, value string) {
 		r.UserAgent = value
 	case "vaselka-cdn-secret":
 		r.CDNSecret = value
+	case "x-playback-session-id":
+		r.HasPlaybackSession = true
 	case "origin":
 		r.Origin = value
 	case "x-forwarded-for":

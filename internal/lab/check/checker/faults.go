@@ -26,7 +26,7 @@ type faultEntry struct {
 type faultLog struct {
 	// cdnLifetime is the time for which a deleted channel's playlists can still arrive. It is 0 until a client has used a CDN.
 	cdnLifetime time.Duration
-	entries []*faultEntry
+	entries     []*faultEntry
 	// causes omits the background faults.
 	causes     []*faultEntry
 	partitions []*faultEntry

@@ -12,11 +12,15 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/check/history"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/network/cache"
 	"vaselka/internal/node/launcher"
 	"vaselka/internal/transport/wait"
 )
+
+// faultIDRange separates the IDs of each CDN's outages from those of the other faults.
+const faultIDRange = 1 << 20
 
 // CacheResult holds the counts of one tier, from the end of the last ramp.
 type CacheResult struct {
@@ -82,8 +86,8 @@ func (r *run) closeCDNs() {
 func (r *run) runCDNs(ctx context.Context) []CacheResult {
 	var outages sync.WaitGroup
 	defer outages.Wait()
-	for _, local := range r.cdns {
-		outages.Go(func() { r.addFailure(local.injectOutages(ctx, r.startTime)) })
+	for index, local := range r.cdns {
+		outages.Go(func() { r.addFailure(local.injectOutages(ctx, r.startTime, r.recorder, (index+1)*faultIDRange)) })
 	}
 	var rampEnd time.Duration
 	for _, audience := range r.scenario.Audiences {
@@ -111,8 +115,8 @@ func (r *run) readCacheCounts() (results []CacheResult) {
 	return results
 }
 
-func (c *localCDN) injectOutages(ctx context.Context, startTime time.Time) (err error) {
-	for _, outage := range c.Outages {
+func (c *localCDN) injectOutages(ctx context.Context, startTime time.Time, recorder *history.Recorder, firstFaultID int) (err error) {
+	for index, outage := range c.Outages {
 		setOutage := func(isActive bool) error {
 			switch {
 			case outage.Delay == 0:
@@ -123,9 +127,12 @@ func (c *localCDN) injectOutages(ctx context.Context, startTime time.Time) (err 
 			return c.chain[0].SetDelay(0)
 		}
 		wait.SleepUntil(ctx, startTime.Add(outage.At))
+		fault := history.Fault{ID: firstFaultID + index, Label: "outage of the CDN " + c.Name, UnreachableServers: []string{c.config.Address}}
+		recorder.Record(history.Event{Fault: &fault})
 		err = errors.Join(err, setOutage(true))
 		wait.SleepUntil(ctx, startTime.Add(outage.At+outage.Duration))
 		err = errors.Join(err, setOutage(false))
+		recorder.Record(history.Event{Fault: &history.Fault{ID: fault.ID, IsEnd: true}})
 	}
 	return err
 }

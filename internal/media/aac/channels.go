@@ -1,0 +1,4 @@
+package aac
+
+// IsMonoOrStereo is false for more channels, and for a custom layout, which encoders use only for those.
+func (f *Format) IsMonoOrStereo() bool { return f.channelConfig == 1 || f.channelConfig == 2 }
