@@ -7,16 +7,16 @@ import (
 	"vaselka/internal/media/aac"
 )
 
-// professionalProfiles maps the start of a codec string to an H.264 profile that phones do not decode.
-var professionalProfiles = map[string]string{"avc1.6e": "10 bits", "avc1.7a": "4:2:2", "avc1.f4": "4:4:4", "avc1.2c": "4:4:4"}
+// professionalProfiles describes, by profile_idc, the H.264 profiles that phones do not decode.
+var professionalProfiles = map[byte]string{110: "10 bits", 122: "4:2:2", 244: "4:4:4", 44: "4:4:4"}
 
 // describeIncompatibility names what Apple's authoring rules forbid in a format that is passed through, or returns "".
 func describeIncompatibility(format *media.Format) string {
 	var findings []string
-	for index := range format.Video {
-		codecs := strings.ToLower(format.Video[index].Codecs)
-		if profile, isFound := professionalProfiles[codecs[:min(len(codecs), len("avc1.xx"))]]; isFound {
-			findings = append(findings, "H.264 with "+profile)
+	for _, track := range format.Video {
+		// The profile is the second byte of the unit.
+		if track.Codec == media.VideoH264 && len(track.SPS) > 1 && professionalProfiles[track.SPS[1]] != "" {
+			findings = append(findings, "H.264 with "+professionalProfiles[track.SPS[1]])
 			break
 		}
 	}

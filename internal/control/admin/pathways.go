@@ -18,7 +18,7 @@ type PathwayList struct {
 	Pathways []Pathway `json:"pathways"`
 }
 
-// DefaultWeight, in a PathwayPatch, removes the weight that an operator has set.
+// DefaultWeight is the value in a PathwayPatch that removes the weight that an operator has set.
 const DefaultWeight = -1
 
 // PathwayPatch is the body of PATCH /v1/pathways.
