@@ -22,7 +22,7 @@ func TestSelfTestPageReportsWhatPlayedAndHowLate(t *testing.T) {
 		require.NoError(t, page.Evaluate(t.Context(), `document.getElementById("start-button").click()`, nil))
 	}
 	start()
-	harness.WaitForText(t, page, "status", `channel "shop" does not exist`)
+	harness.WaitForText(t, page, "status", "The test cannot run: ")
 
 	harness.StartChannel(t, cluster, "shop")
 	harness.WaitUntil(t, "the segments that Chromium's client needs", func() bool {

@@ -1,4 +1,5 @@
 import { Activity } from "./activity.js";
+import { isCDNPath } from "./core/pathway.js";
 import { deadlineMs, selectCues, type Cue, type PastCue } from "./cues.js";
 import { findBufferedRange } from "./element-controller.js";
 import { NativePlayback } from "./native-playback.js";
@@ -224,7 +225,7 @@ export abstract class PlayerBase extends EventTarget {
     const response = await this.#reporter.fetchPlaylist(url, signal, isPrefetch, isRouter, sendRequest);
     if (response.status === 200 && !isPrefetch) this.#hasBroadcast = true;
     if (!isPrefetch && !signal.aborted) this.#followStream(new URL(url).searchParams.get("stream"));
-    if (isPrefetch || !(response.status === 403 || (response.status === 404 && isRouter))) return response;
+    if (isPrefetch || isCDNPath(url) || !(response.status === 403 || (response.status === 404 && isRouter))) return response;
     const message = (await response.text()).trim();
     signal.throwIfAborted();
     if (response.status === 403 || response.headers.get("Vaselka-Reason") === "no-such-channel") {

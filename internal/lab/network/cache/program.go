@@ -83,7 +83,6 @@ http {
       proxy_pass http://edges;
       proxy_cache objects;
       proxy_cache_lock on;
-      proxy_cache_lock_timeout 250ms;
       proxy_set_header %s %q;
     }
   }
