@@ -14,7 +14,7 @@ run had a quarter of the viewers, and made each task of an edge take three or fo
 |---|---|---|
 | A handshake takes 0.4 to 0.6 ms, or fifteen parts. A saturated worker gave them a ninth of its time, so most were reset after 600 ms, and retried. | 70,000 to 79,000 connections for 14,500 sessions | Threads of their own, below |
 | Their time counted as the cost of serving, and waiting handshakes lowered the target by 30%. | The estimate fell by a quarter, and everyone went to 240p | Set-up time is measured apart. The rule for waiting handshakes and the remembered capacity, which patched this, are gone. |
-| A worker that was behind throttled accepts, which are the viewers with the emptiest buffers. | Slowed: the last one played after 3.5 s | A credit of 400 ms with the highest weight |
+| A worker that was behind throttled accepts, which are the viewers with the emptiest buffers. | Slowed: the last one played after 3.5 s | A credit of 600 ms with the highest weight |
 | The viewers of a paused *writer* raced their backup after 900 ms, although it waited for the same takeover. | Slowed: 380 useless connections beside 500 needed ones | An edge that confirms other channels answers `not-ready`, and players then wait 1.6 s. |
 | A player left its backup unused for as long again as the handshake had taken, so a queue counted twice. | By reading | At most three round trips |
 | In the order of arrival, every client of a long queue waits until it has started a second handshake. | By reading | The newest goes first once the oldest has waited 450 ms. |

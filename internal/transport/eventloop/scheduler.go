@@ -23,10 +23,10 @@ const (
 	// New connections go first until a loop that is behind has spent maxSetupCredit on them. That covers the viewers of a
 	// lost zone, whose buffers are running out, and delays the others' media by far less than theirs last. The credit grows
 	// by 1/setupRefillDivisor of the time.
-	maxSetupCredit     = 400 * time.Millisecond
+	maxSetupCredit     = 600 * time.Millisecond
 	setupRefillDivisor = 32
 	// setupEventCount covers a handshake, the first playlist and the first media.
-	setupEventCount = 6
+	setupEventCount = 8
 )
 
 type workClass int

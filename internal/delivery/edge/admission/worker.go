@@ -32,7 +32,7 @@ const (
 	batchingGain = 0.37
 	// While a crowd connects, its handshakes compete for the cores, and the worker's waits look like the cost of serving. So
 	// each disturbingSetupShare of time spent on connections slows the estimate of that cost, by up to maxCostInertia,
-	// unless the worker falls behind.
+	// unless the worker stays behind.
 	disturbingSetupShare = 0.02
 	maxCostInertia       = 6
 	// New connections use the worker's reserve. If they keep taking more than setupReserve of its time, they get a budget of
@@ -135,8 +135,8 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 	updateAverage := func(average *float64, value float64) { *average += weight * (value - *average) }
 	work := 8*float64(usage.SentSize-w.previous.SentSize) + responseWork*float64(usage.ResponseCount-w.previous.ResponseCount)
 	costWeight := weight
-	if !usage.IsOverloaded {
-		costWeight /= min(1+setupShare/disturbingSetupShare, maxCostInertia)
+	if w.overloadedShare <= starvedShare {
+		costWeight /= min(1+max(setupShare, 2*w.setupShare)/disturbingSetupShare, maxCostInertia)
 	}
 	w.setupShare += weight / maxCostInertia * (setupShare - w.setupShare)
 	if w.overloadedShare *= 1 - weight/maxCostInertia; usage.IsOverloaded {
