@@ -4,15 +4,21 @@ package ingest
 
 import (
 	"bytes"
+	"net/http"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"vaselka/e2e/harness"
+	"vaselka/internal/control/admin"
 	"vaselka/internal/media"
 	"vaselka/internal/media/avc"
 	"vaselka/internal/media/bitstream"
+	"vaselka/internal/node/launcher"
+	"vaselka/internal/transport/wait"
 )
 
 func getPictureHeight(part harness.RecordedPart) int {
@@ -72,4 +78,34 @@ func TestFFmpegPlaysARungFromItsSubstituteOn(t *testing.T) {
 	for index := range indexes {
 		require.Equal(t, indexes[0]+index, indexes[index])
 	}
+}
+
+func TestLargeAudienceRaisesTheEffortWithoutAnotherInitSection(t *testing.T) {
+	t.Parallel()
+	const viewerCount = 150
+	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes([]string{"--transcode-cores=4"}))
+	current := harness.RecordChannel(t, cluster, "shop", "288p")
+	current.UpdateSettings(t, admin.SettingsPatch{Ladder: &[]media.RungTarget{{ShortSide: 288, Bitrate: 500_000}}})
+	harness.StartFFmpeg(t, "-re "+harness.FormatCounterInput(30, 120)+",scale=512:288"+harness.VideoOptions+" -g 60"+current.FormatOutput("rtmp", "ingest-1"))
+	current.WaitForParts(t, 5)
+	var viewers sync.WaitGroup
+	t.Cleanup(viewers.Wait)
+	for range viewerCount {
+		viewers.Go(func() {
+			client := &http.Client{Transport: new(http.Transport)}
+			defer client.CloseIdleConnections()
+			for isRunning := true; isRunning; isRunning = wait.Sleep(t.Context(), time.Second) {
+				_, _ = launcher.FetchBody(t.Context(), client, current.PlaybackURL+"288p.m3u8") // Only the connection matters.
+			}
+		})
+	}
+	harness.WaitUntil(t, "a frame of the high effort", func() bool {
+		return slices.ContainsFunc(current.ListParts(), func(part harness.RecordedPart) bool { return bytes.Contains(part.Frames[0].Data, []byte("subme=6")) })
+	})
+	current.WaitForParts(t, 5)
+	parts := current.ListParts()
+	require.NoError(t, harness.FindLoss(parts))
+	require.Equal(t, parts[0].Segment.MapURI, parts[len(parts)-1].Segment.MapURI)
+	_, metrics := harness.FetchURL(t, cluster.FindNode("ingest-1").URL+"/metrics")
+	require.Contains(t, metrics, `vaselka_ingest_transcoded_seconds_total{effort="high"}`)
 }

@@ -154,7 +154,7 @@ func TestRungsAndEffortFollowTheAudienceWhileTheDecoderRuns(t *testing.T) {
 		for second, expected := range []struct {
 			height    int
 			subpixels string
-		}{{360, "subme=1"}, {72, "subme=7"}, {360, "subme=1"}, {360, "subme=7"}} {
+		}{{360, "subme=1"}, {72, "subme=6"}, {360, "subme=1"}, {360, "subme=6"}} {
 			first := outputs.pictures[30*second]
 			require.Equal(t, outputs.pictures[0].Format, first.Format)
 			require.Equal(t, expected.height == 72, first.Frames[1].IsSubstitute, "all efforts have the same parameter sets")

@@ -128,6 +128,7 @@ func (r *ingestRole) setUpTranscoding(node *Node, config *ingest.Config, factory
 	transcodedSeconds := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "vaselka_ingest_transcoded_seconds_total", Help: "Video that this node has transcoded, by the encoder's effort.",
 	}, []string{"effort"})
+	transcodedSeconds.WithLabelValues("normal")
 	rungSeconds := factory.NewCounter(prometheus.CounterOpts{
 		Name: "vaselka_ingest_encoded_rung_seconds_total", Help: "Video that this node has encoded, summed over the rungs in demand.",
 	})

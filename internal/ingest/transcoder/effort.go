@@ -27,12 +27,12 @@ type effortSettings struct {
 var efforts = [...]effortSettings{
 	effortLow:    {"low", "superfast", "chroma-me=0:partitions=none:subme=0", 25, 0.14},
 	effortNormal: {"normal", "superfast", "chroma-me=0", 18.5, 0.22},
-	effortHigh:   {"high", "medium", "subme=6:mixed-refs=0", 20, 0.55},
+	effortHigh:   {"high", "medium", "subme=6:mixed-refs=0:aq-strength=0.3", 20, 0.55},
 }
 
 const (
 	// commonParameters gives all efforts the same SPS and PPS, so that a change needs no other init section.
-	commonParameters = "stitchable=1:ref=2:psy=0:aq-mode=1:aq-strength=0.3:qcomp=0.5:mbtree=1"
+	commonParameters = "stitchable=1:ref=2:psy=0:aq-mode=1:aq-strength=0:qcomp=0.5:mbtree=1"
 	// largeRungParameters lets three threads encode moving 1080p at the high effort in real time, for 2% more bits.
 	largeRungParameters = "subme=7:weightp=1:chroma-me=0:me=dia:partitions=i8x8"
 	// encoderDelay is the number of frames that the threads and the lookahead of x264 hold together, up to 1080p.
