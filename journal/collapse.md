@@ -133,9 +133,26 @@ An independent test paused and starved real origins that wrote ten channels each
 | All origins paused once for 1.35, 1.45, 1.55 and 1.65 s | 98 gaps with `broadcast.away`, in 120 possible, for hosts that never stopped | Only a loss timer that was 250 ms late showed a pause, and this one had just expired. | The timer runs for at most 0.8 s, so any such pause makes it late. |
 | A deal of 5 s, requested on a suspended channel | 503 with "use of closed network connection", and the deal started 26 s after its request | A bound assumed that a record follows within 2 s. | The bound counts the wait, and a suspended writer refuses the request with its reason. |
 
+## The margin of a lasting shortage
+
+Resumption continued until the node was saturated again, and each saturation suspended at least an eighth of the channels. A node now remembers the level at which that happened, and
+stays below it until it has had spare CPU time for 2 s. In the simulation, with eight seeds, for 30 s from the 10th second of a shortage, at half and at three quarters of the need:
+
+| Rule | Suspensions | Share of channels that play | Longest return after the shortage |
+|---|--:|--:|--:|
+| No memory | 147, 185 | 46%, 72% | 7.2 s |
+| 10% below, until no single sample has 10 ms for 2 s | 1, 1 | 39%, 68% | 9.2 s |
+| 10% below, until the median has not for 2 s | 1, 1 | 39%, 68% | 8.2 s |
+| **5% below, likewise** | 1, 1 | 41%, 70% | 8.4 s |
+
+A quota shows no delay until it is exceeded, so real origins gain less. With 200 channels and 0.4 of their CPU time for 35 s, suspensions after the 20th second were 150 in one run before, and 10 and 0 in two runs after.
+Deal reach from the 12th second was 89.3% before, and 96.6 and 98.8% after. It was 99.3% at 452c7e5b, whose [higher need](channel-cost.md) gave it 0.24 cores per origin instead of 0.13.
+
+A zone's return now counts as a failover, whose burst may last for 2 s. That rule has a unit test; the run that suspended 125 channels was not reproduced.
+
 ## What remains
 
-- The marginal channels of a lasting shortage are suspended and resumed every few seconds.
+- Under a quota, the marginal channels of a lasting shortage can still be suspended and resumed several times. Only trying shows whether the quota has grown.
 - Under a quota of a fifth to a third of the need, the most watched channels stall for 5 to 10 s, until the backlog has drained.
 - A writer that is paused during a shortage is replaced after up to 2.4 s. Its channels were back after 2.6 to 6 s.
 - The channel of a new host that waits for CPU time is `offline`, without a reason.

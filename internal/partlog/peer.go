@@ -80,6 +80,7 @@ func (n *Node) SetOrigins(origins []topology.Node) {
 			n.peersByName[origin.Name] = p
 			if n.isZoneMissing() {
 				p.returnedAt = n.readClock()
+				n.shedding.recoveredAt = p.returnedAt
 			}
 		}
 		p.Node, p.isRegistered = origin, true

@@ -125,7 +125,7 @@ func (n *Node) isSaturated() bool {
 		return false
 	}
 	// A burst drains by itself within failureTimeout, unless it is so long that the channels have stopped already. That of a
-	// failover takes longer, and its takeovers yield first.
+	// failover or of a zone's return takes longer, and its takeovers yield first.
 	now, burstDuration := n.readClock(), max(failureTimeout/(s.delay/SaturatedDelay), pingInterval)
 	if now-n.shedding.recoveredAt < ProgressTimeout {
 		burstDuration = ProgressTimeout

@@ -22,6 +22,8 @@ const (
 	// One step suspends a share of the running writers, or resumes a share of all.
 	minSuspendedShare, maxSuspendedShare = 0.125, 0.5
 	minResumedShare, maxResumedShare     = 0.01, 0.1
+	// marginShare of the channels that have saturated the node stay suspended, for at most maxMarginDuration.
+	marginShare, maxMarginDuration = 0.05, 30 * time.Second
 	// offeredShare of a node's writers is offered to its peers in one step. It is small, because the node learns their loads late.
 	offeredShare = 0.02
 	// minRunningCount channels cost too little to be the cause of an overload.
@@ -77,8 +79,13 @@ type shedding struct {
 	firstSuspendedAt time.Duration
 	// suspendedAt is the time of the last suspension, and suspensionDelay the queue delay then.
 	suspendedAt, suspensionDelay time.Duration
-	// recoveredAt is when the takeover of a running broadcast last asked for a slot.
+	// recoveredAt is when the takeover of a running broadcast last asked for a slot, or an origin of a missing zone returned.
 	recoveredAt time.Duration
+	// resumedAt is the time of the last resumption.
+	resumedAt time.Duration
+	// marginCount, unless it is 0, is a little below the number of running channels to which resumptions led before the last suspension.
+	// More run only after ProgressTimeout of spare CPU time, since they would be suspended again.
+	marginCount int
 	// resumedShare grows while resumptions leave spare CPU time.
 	resumedShare float64
 	// takeoverCount is the number of takeovers that have a slot, and hasQueuedTakeovers reports that others, of running
@@ -166,6 +173,9 @@ func (n *Node) adjustSuspensions() {
 		// While the queues shrink quickly, the last step has been enough.
 		if now-s.suspendedAt >= sheddingInterval && (delay > s.suspensionDelay*2/3 || now-s.suspendedAt > ProgressTimeout) {
 			share := min(minSuspendedShare*float64(delay)/float64(SaturatedDelay), maxSuspendedShare)
+			if s.resumedAt > s.suspendedAt {
+				s.marginCount = len(running) - calculateShare(marginShare, len(running))
+			}
 			setSuspended(running[max(len(running)-calculateShare(share, len(running)), min(len(running), minRunningCount)):], true)
 			s.suspendedAt, s.suspensionDelay, s.resumedShare = now, delay, 0
 		}
@@ -173,7 +183,15 @@ func (n *Node) adjustSuspensions() {
 		if s.resumedShare = min(s.resumedShare+minResumedShare, maxResumedShare); now-n.saturation.busyAt <= pingInterval {
 			s.resumedShare = minResumedShare
 		}
-		setSuspended(suspended[:min(calculateShare(s.resumedShare, len(running)+len(suspended)), len(suspended))], false)
+		count := min(calculateShare(s.resumedShare, len(running)+len(suspended)), len(suspended))
+		if now-max(s.suspendedAt, n.saturation.busyAt) >= ProgressTimeout || now-s.suspendedAt >= maxMarginDuration {
+			s.marginCount = 0
+		} else if s.marginCount > 0 {
+			count = min(count, max(s.marginCount-len(running), 0))
+		}
+		if setSuspended(suspended[:count], false); count > 0 {
+			s.resumedAt = now
+		}
 	default:
 		s.resumedShare = 0
 		// An exchange interrupts a broadcast, so it is worth only a large difference.

@@ -151,3 +151,20 @@ func TestOneStarvedOriginHandsItsSuspendedChannelsToEquallyLoadedPeers(t *testin
 	require.Zero(t, c.node(0).CountSuspendedChannels())
 	require.Equal(t, minRunningCount, c.node(0).load.WriterCount)
 }
+
+func TestBurstAtTheReturnOfAZoneSuspendsNoChannel(t *testing.T) {
+	c := startLargeCluster(t, 3, 20)
+	c.markWritersAsCommitted()
+	c.runWithQueueDelay(2*ProgressTimeout, 0)
+	n := c.node(0)
+	n.massFailureAt = n.readClock()
+	returned := n.peersByName[n.origins[2].Name]
+	delete(n.peersByName, returned.Name) // The node meets that process for the first time,
+	n.SetOrigins(n.origins)
+	*n.peersByName[returned.Name] = *returned // and keeps it as a store.
+	for range failureTimeout * 3 / 2 / TickInterval {
+		c.runWithQueueDelay(TickInterval, 4*SaturatedDelay)
+		require.Zero(t, n.CountSuspendedChannels())
+	}
+	require.Positive(t, c.node(1).CountSuspendedChannels(), "the burst is too short to matter")
+}

@@ -246,6 +246,18 @@ func TestMostWatchedChannelsPlayWithHalfOfTheCPU(t *testing.T) {
 	})
 }
 
+func TestMarginalChannelsAreNotSuspendedRepeatedly(t *testing.T) {
+	t.Parallel()
+	forEachLoadedWorld(t, func(t *testing.T, w *loadedWorld) {
+		w.setCPUShare(0.75)
+		w.runUntil(w.now + 10*time.Second)
+		previousCount := w.outcomes[suspendedOutcome]
+		require.Greater(t, previousCount, len(w.shows)/5)
+		require.Greater(t, w.measurePlayingShare(w.shows, 15*time.Second), 0.6)
+		require.Less(t, w.outcomes[suspendedOutcome]-previousCount, len(w.shows)/5)
+	})
+}
+
 func TestClusterRecoversFromAnyOverload(t *testing.T) {
 	t.Parallel()
 	forEachLoadedWorld(t, func(t *testing.T, w *loadedWorld) {

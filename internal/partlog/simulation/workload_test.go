@@ -188,8 +188,12 @@ func (p *process) OnHistoryLoaded(writer *partlog.Writer, records []*media.Recor
 
 func (p *process) OnWriterStalled(writer *partlog.Writer) { p.writers[writer].isStalled = true }
 
+const suspendedOutcome = "suspension"
+
 func (p *process) OnWriterSuspended(writer *partlog.Writer, isSuspended bool) {
-	p.writers[writer].isSuspended = isSuspended
+	if p.writers[writer].isSuspended = isSuspended; isSuspended {
+		p.world.outcomes[suspendedOutcome]++
+	}
 }
 
 func (p *process) OnWriterStopped(writer *partlog.Writer, reason error) {
