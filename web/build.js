@@ -4,7 +4,7 @@
 //   node build.js check      fails if their sources have changed since
 //   node build.js package    also copies each module to {name}/dist, for `npm pack`
 
-import { cpSync, readFileSync, writeFileSync } from "node:fs";
+import { cpSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 
 import { buildSync } from "esbuild";
 
@@ -12,9 +12,34 @@ import { buildSync } from "esbuild";
 const moduleNames = ["player", "publisher"];
 const pageNames = ["watch", "host", "self-test"];
 
+/** @param {string} directory */
+function listSources(directory) {
+  return readdirSync(directory, { recursive: true }).map((name) => `${directory}/${name}`).filter((path) => /\.[jt]s$/.test(path) && !path.includes("/dist/"));
+}
+
+/**
+ * Returns the words in camel case of the files.
+ * @param {string[]} paths
+ */
+function listNames(paths) {
+  return new Set(paths.flatMap((path) => readFileSync(path, "utf8").match(/\b[a-z]+[A-Z]\w*/g) ?? []));
+}
+
+/** These files are behind no public interface, and use only the browser APIs that TypeScript declares. */
+const internalPathPattern = /^player\/(core\/|(activity|element-controller|fetch-driver|media-buffer|reporter|socket-pool|source-playback)\.ts)/;
+const sharedNames = listNames([
+  ...[...moduleNames, ...pageNames, "assets"].flatMap(listSources).filter((path) => !internalPathPattern.test(path)),
+  ...listSources("node_modules/typescript/lib").filter((path) => /\/lib\.[^/]*\.d\.ts$/.test(path)),
+]);
+/** The properties that only internal files name get short names, which saves the watch page over 1 kB. */
+const internalNames = [...listNames(listSources("player").filter((path) => internalPathPattern.test(path)))].filter((name) => !sharedNames.has(name));
+const privateNames = new RegExp(`^(${internalNames.join("|")})$`);
+
 /** @param {string} entryPoint */
 function bundleSource(entryPoint) {
-  return buildSync({ entryPoints: [entryPoint], bundle: true, minify: true, format: "esm", target: "es2022", write: false }).outputFiles[0].text;
+  return buildSync({
+    entryPoints: [entryPoint], bundle: true, minify: true, mangleProps: privateNames, mangleQuoted: true, format: "esm", target: "es2022", write: false,
+  }).outputFiles[0].text;
 }
 
 /**
@@ -27,7 +52,7 @@ function renderPage(name) {
   const values = {
     icon: encodeURIComponent(readFileSync("assets/icon.svg", "utf8")), style: bundleSource(`${path}.css`), script: bundleSource(`${path}.ts`),
   };
-  return readFileSync(`${path}.html`, "utf8").replace(/{{(\w+)}}/g, (_, key) => values[key]);
+  return readFileSync(`${path}.html`, "utf8").replace(/^ +/gm, "").replace(/{{(\w+)}}/g, (_, key) => values[key]);
 }
 
 const command = process.argv[2];

@@ -64,7 +64,7 @@ func TestViewerRewindsARunningShow(t *testing.T) {
 
 	require.NoError(t, page.SetViewport(t.Context(), 390, 844))
 	dragFinger(t, page, 1, 0.3, func() {
-		harness.WaitForScript(t, page, `preview.querySelector("img").checkVisibility() && markers.children.length === 1`)
+		harness.WaitForScript(t, page, `document.querySelector("#preview img")?.checkVisibility() && markers.children.length === 1`)
 	})
 	harness.WaitForText(t, page, "state", "REPLAY")
 	assert.Equal(t, "shop", harness.EvaluateScript[string](t, page, "channel.innerText"), "a drag on the bar is no swipe")
@@ -93,7 +93,7 @@ func TestViewerRewindsARunningShow(t *testing.T) {
 	assert.False(t, harness.EvaluateScript[bool](t, page, "playback.getStatus().isReplay"))
 
 	harness.RunChannelCommand(t, cluster, "end", "shop")
-	harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility()`)
+	harness.WaitForScript(t, page, `document.getElementById("replay-button")?.checkVisibility()`)
 	clickAt(t, page, "replay-button", 0.5)
 	harness.WaitForText(t, page, "state", "REPLAY")
 }
@@ -103,8 +103,8 @@ func TestClipsAndReplayFollowTheShowClosely(t *testing.T) {
 	cluster := startRecordedShow(t)
 	baseURL := cluster.PlaybackURL + "/replay/shop/latest/"
 	harness.WaitForAnswer(t, baseURL+"index.m3u8", http.StatusOK, "")
-	for range 6 {
-		time.Sleep(1300 * time.Millisecond)
+	for step := range 7 {
+		time.Sleep(time.Duration(step) * 450 * time.Millisecond) // Each clip ends a wait for an upload, so this varies the phase.
 		moment := time.Now()
 		statusCode, file := harness.FetchURL(t, baseURL+"clip.mp4?start_date="+moment.Add(-time.Second).UTC().Format(time.RFC3339Nano)+"&end_date="+moment.UTC().Format(time.RFC3339Nano))
 		require.Equal(t, http.StatusOK, statusCode, "%.200s", file)

@@ -57,7 +57,7 @@ func TestWatchPageReplaysAnEndedShow(t *testing.T) {
 	expected := s.writeVariedShow()
 	page := harness.OpenPage(t, s.cluster.PlaybackURL+"/watch/shop")
 	require.NoError(t, page.SetViewport(t.Context(), 390, 844))
-	harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility()`)
+	harness.WaitForScript(t, page, `document.getElementById("replay-button")?.checkVisibility()`)
 	harness.CheckLayouts(t, page, "offer")
 	runScript(t, page, observeFramesScript)
 	runScript(t, page, `globalThis.describeFrame = () => [...deals.children].map((deal) => [...deal.children].map((part) => part.textContent).join("|")).join() +
@@ -65,7 +65,7 @@ func TestWatchPageReplaysAnEndedShow(t *testing.T) {
 	clickAt(t, page, "replay-button", 0.5)
 	harness.WaitForText(t, page, "state", "REPLAY")
 	harness.WaitForScript(t, page, `document.activeElement.id === "seek-bar"`)
-	harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility()`)
+	harness.WaitForScript(t, page, `document.getElementById("replay-button")?.checkVisibility()`)
 	checkShownIndexes(t, page, expected)
 
 	describeDeals := func(index int) string {
@@ -130,11 +130,11 @@ func TestWatchPageReplaysWithoutMediaSource(t *testing.T) {
 	page := harness.OpenPage(t, "about:blank")
 	require.NoError(t, page.AddStartScript(t.Context(), "delete globalThis.MediaSource"))
 	require.NoError(t, page.Navigate(t.Context(), s.cluster.PlaybackURL+"/watch/shop"))
-	harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility()`)
+	harness.WaitForScript(t, page, `document.getElementById("replay-button")?.checkVisibility()`)
 	runScript(t, page, fmt.Sprintf("playback.seek(%q)", s.formatDate(2.4)))
 	harness.WaitForText(t, page, "deals", "Was $1")
 	harness.WaitForText(t, page, "state", "REPLAY")
 	assert.Contains(t, harness.EvaluateScript[string](t, page, "video.src"), "/replay/shop/00000000000000a1/index.m3u8?start_date=")
 	harness.WaitForText(t, page, "deals", "Was $2")
-	harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility()`)
+	harness.WaitForScript(t, page, `document.getElementById("replay-button")?.checkVisibility()`)
 }

@@ -75,7 +75,7 @@ func TestTranscodedShowPlaysInEveryClient(t *testing.T) {
 				harness.WaitForScript(t, page, `playback.state === "replay" && Math.abs(playback.getStatus().captureDate - (`+date+`) - 1000) < 700`)
 			}
 			harness.WaitForScript(t, page, `playback.getStatus().captureDate > recording.endDate - 1000`)
-			harness.WaitForScript(t, page, `document.getElementById("replay-button").checkVisibility()`)
+			harness.WaitForScript(t, page, `document.getElementById("replay-button")?.checkVisibility()`)
 			states := harness.EvaluateScript[[]string](t, page, "states")
 			t.Log(states)
 			assert.NotContains(t, states, "failed")

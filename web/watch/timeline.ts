@@ -4,6 +4,7 @@ import { createElement, getElement, setText } from "../assets/dom.js";
 import type { PlayerBase } from "../player/player.js";
 import type { RecordingSummary } from "../player/replay/replay.js";
 import { findAdjacentMarker, findNearMarker, formatOffset, roundThumbnailDate } from "./timeline-rules.js";
+import { addReplayElements } from "./timeline-view.js";
 
 export { createReplayPlayback } from "../player/replay/index.js";
 
@@ -21,6 +22,9 @@ const keyDelayMs = 300;
 /** A pointer this near to a marker selects its deal. The thumb's center stays thumbPixels / 2 inside the bar. */
 const snapPixels = 8;
 const thumbPixels = 16;
+
+// A seek by a script needs the styles of past deals too, and makes no Timeline.
+addReplayElements();
 
 export class Timeline {
   /** What the page tells the viewer besides the player's state, or "". */
