@@ -37,7 +37,9 @@ func TestNextPartAnswersOnlyARequestForTheNewestPart(t *testing.T) {
 		f.publishParts(1)
 		f.requirePlaylist(unwritten, "113.2")
 		f.publishParts(3)
-		f.requirePlaylist(f.get(path+"114&_HLS_part=0"), "114.0")
+		require.Contains(f, f.get(path+"114&_HLS_part=0").body(), "MSN=114,PART=0,DURATION=0.2,DATE=2027-")
+		f.publishParts(5)
+		f.requirePlaylist(f.get(path+"115&_HLS_part=0"), "115.0")
 	})
 }
 

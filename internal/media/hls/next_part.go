@@ -14,11 +14,17 @@ const NextPartDirective = "NEXT"
 
 const nextPartTag = "#EXT-X-VASELKA-NEXT-PART"
 
-// NextPart is all that a playlist has beyond the previous one, for most parts but a segment's first. It applies to
-// every rung that has media in the part.
+// refreshPeriod is the number of segments of 1 s after which a player gets a playlist again, and so learns what has expired.
+// Its oldest segment is then still within media.Retention.
+const refreshPeriod = 5
+
+// NextPart is all that a playlist has beyond the previous one, for most parts. It applies to every rung that has
+// media in the part.
 type NextPart struct {
 	Position media.Position
 	Duration time.Duration
+	// Date is that of the segment, if the part starts one. It is then independent.
+	Date time.Time
 	// SegmentDuration is 0 unless the part completes its segment.
 	SegmentDuration time.Duration
 	// SourceDelay is 0 unless it has changed.
@@ -28,10 +34,13 @@ type NextPart struct {
 // BuildNextPart describes the last of the listed records. It returns false if that changes more in a playlist.
 func BuildNextPart(records []*media.Record) (NextPart, bool) {
 	last := records[len(records)-1]
-	if last.Part == 0 || last.Part >= len(records) || !isContinuation(&records[len(records)-2].Header, &last.Header) {
+	if max(last.Part, 1) >= len(records) || !isContinuation(&records[len(records)-2].Header, &last.Header) {
 		return NextPart{}, false
 	}
 	next := NextPart{Position: last.Position, Duration: convertTicks(last.Duration)}
+	if last.Part == 0 {
+		next.Date = last.CaptureDate.Truncate(time.Millisecond).UTC()
+	}
 	if last.EndsSegment {
 		next.SegmentDuration = convertTicks(sumDurations(records[len(records)-1-last.Part:]))
 	}
@@ -43,9 +52,17 @@ func BuildNextPart(records []*media.Record) (NextPart, bool) {
 }
 
 func isContinuation(previous, last *media.Header) bool {
+	isSegmentStart := last.Part == 0
+	if isSegmentStart && (last.TargetDuration > 1 || last.Sequence%refreshPeriod == 0 ||
+		last.InitID != previous.InitID || last.DiscontinuityCount != previous.DiscontinuityCount) {
+		return false
+	}
+	isSimilar := func(a, b media.RungPart) bool {
+		return (a.Size > 0) == (b.Size > 0) && (b.Size == 0 || b.IsIndependent == isSegmentStart)
+	}
 	return last.Kind == media.KindPart && previous.Kind == media.KindPart && previous.NextPosition() == last.Position &&
 		last.IsSourceDelayMeasured == previous.IsSourceDelayMeasured && isSameLadder(previous.Ladder, last.Ladder) &&
-		slices.EqualFunc(previous.Parts, last.Parts, func(a, b media.RungPart) bool { return (a.Size > 0) == (b.Size > 0) && !b.IsIndependent }) &&
+		slices.EqualFunc(previous.Parts, last.Parts, isSimilar) &&
 		slices.EqualFunc(previous.Cues, last.Cues, isSameListedCue)
 }
 
@@ -67,6 +84,9 @@ func (n NextPart) Render() []byte {
 	text := strconv.AppendUint(append(make([]byte, 0, 128), "#EXTM3U\n"+nextPartTag+":MSN="...), n.Position.Sequence, 10)
 	text = strconv.AppendInt(append(text, ",PART="...), int64(n.Position.Part), 10)
 	text = appendSeconds(append(text, ",DURATION="...), n.Duration)
+	if n.Position.Part == 0 {
+		text = n.Date.AppendFormat(append(text, ",DATE="...), dateLayout)
+	}
 	if n.SegmentDuration > 0 {
 		text = appendSeconds(append(text, ",SEGMENT="...), n.SegmentDuration)
 	}
@@ -86,14 +106,16 @@ func (p *mediaParser) parseNextPart(attributes string) {
 			next.Position.Part = p.parseCount(value)
 		case "DURATION":
 			next.Duration = p.parseSeconds(value)
+		case "DATE":
+			next.Date = p.parseDate(value)
 		case "SEGMENT":
 			next.SegmentDuration = p.parseSeconds(value)
 		case "SOURCE-DELAY":
 			next.SourceDelay = p.parseSeconds(value)
 		}
 	}
-	if next.Position.Part == 0 || next.Duration == 0 {
-		p.fail("%s needs PART and DURATION above 0, found %q", nextPartTag[1:], attributes)
+	if next.Position.Part == 0 && next.Date.IsZero() || next.Duration == 0 {
+		p.fail("%s needs a DURATION above 0, and a DATE in part 0, found %q", nextPartTag[1:], attributes)
 	}
 	p.playlist.NextPart = next
 }
@@ -103,10 +125,15 @@ func (p *mediaParser) parseNextPart(attributes string) {
 func (p *MediaPlaylist) AppendPart(next *NextPart) *MediaPlaylist {
 	extended := *p
 	extended.Segments, extended.PreloadHint = slices.Clone(p.Segments), ""
-	segment := &extended.Segments[len(p.Segments)-1]
+	if last := &p.Segments[len(p.Segments)-1]; next.Position.Part == 0 {
+		extended.Segments = append(extended.Segments, Segment{
+			Sequence: next.Position.Sequence, DiscontinuityCount: last.DiscontinuityCount, MapURI: last.MapURI, Date: next.Date,
+		})
+	}
+	segment := &extended.Segments[len(extended.Segments)-1]
 	resource, _ := ParseResource(segment.MapURI)
 	resource.Kind, resource.Position = ResourcePart, next.Position
-	segment.Parts = append(slices.Clip(segment.Parts), Part{URI: resource.String(), Duration: next.Duration})
+	segment.Parts = append(slices.Clip(segment.Parts), Part{URI: resource.String(), Duration: next.Duration, IsIndependent: next.Position.Part == 0})
 	if segment.Duration += next.Duration; next.SegmentDuration > 0 {
 		resource.Kind = ResourceSegment
 		segment.URI, segment.Duration = resource.String(), next.SegmentDuration

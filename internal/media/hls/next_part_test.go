@@ -43,6 +43,8 @@ func TestPlaylistWithItsNextPartEqualsTheNextPlaylist(t *testing.T) {
 			case 6:
 				record.Ladder = slices.Clone(record.Ladder)
 				record.Ladder[1].Bitrate++
+			case 8:
+				record.CaptureDate = record.CaptureDate.Add(1500 * time.Microsecond)
 			case 7:
 				record.Duration -= 1001
 			}

@@ -76,11 +76,17 @@ func (c *checker) addUpdate(e *exchange, update *m3u8.Update) {
 		c.reportExchange(ruleMalformedPlaylist, e, "update is for part %v, expected the requested one", update.Position)
 	}
 	segment := c.segment(e.channel, update.Sequence)
+	if previous := c.segment(e.channel, update.Sequence-1); segment != nil && update.Part == 0 && previous != nil && previous.isListed {
+		c.addSegmentListing(e, segment, &m3u8.Segment{Sequence: update.Sequence, Discontinuity: previous.discontinuity, Date: update.Date})
+		c.checkTimeline(e, segment, previous.timeline)
+	}
 	if segment == nil || !segment.isListed {
 		return
 	}
 	name := fmt.Sprintf("%s/%s/%d", segment.timeline, e.rung, update.Sequence)
-	c.addPartListing(e, segment, update.Position, m3u8.Part{URI: fmt.Sprintf("%s.%d.m4s", name, update.Part), Duration: update.Duration})
+	c.addPartListing(e, segment, update.Position, m3u8.Part{
+		URI: fmt.Sprintf("%s.%d.m4s", name, update.Part), Duration: update.Duration, IsIndependent: update.Part == 0,
+	})
 	if update.SegmentDuration > 0 {
 		segment.partCount = cmp.Or(segment.partCount, update.Part+1)
 		c.addSegmentListing(e, segment, &m3u8.Segment{

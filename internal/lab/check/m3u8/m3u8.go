@@ -68,6 +68,8 @@ type Playlist struct {
 type Update struct {
 	Position
 	Duration, SegmentDuration time.Duration
+	// Date is set if the part starts a segment.
+	Date string
 }
 
 // NewestPart returns the position of the last part. A segment whose parts are not listed counts as its part 0.
@@ -171,7 +173,8 @@ func parseUpdate(attributes string) (*Update, error) {
 	part, partError := strconv.ParseUint(findAttribute(attributes, "PART"), 10, 15)
 	duration, durationError := parseSeconds(findAttribute(attributes, "DURATION"))
 	segmentDuration, segmentError := parseSeconds(cmp.Or(findAttribute(attributes, "SEGMENT"), "0"))
-	return &Update{Position{sequence, int(part)}, duration, segmentDuration}, errors.Join(sequenceError, partError, durationError, segmentError)
+	return &Update{Position{sequence, int(part)}, duration, segmentDuration, findAttribute(attributes, "DATE")},
+		errors.Join(sequenceError, partError, durationError, segmentError)
 }
 
 func (p *parser) addURI(uri string) {
