@@ -134,7 +134,7 @@ func TestUpstreamDelayIsAServerTimingMetric(t *testing.T) {
 			f.update(func(view *fanout.View) { view.UpstreamDelay = delay })
 			f.publishParts(1)
 			f.confirm()
-			expected := httpserver.NewHead(http.StatusOK, append(buildPlaylistFields(variantBlocking), fields...))
+			expected := httpserver.NewFrequentHead(buildPlaylistFields(variantBlocking), fields...)
 			require.Equal(f, expected, f.get(playlistPath+"?_HLS_msn=106").response().Head)
 		}
 	})
@@ -149,7 +149,7 @@ func TestCeilingIsACMSDField(t *testing.T) {
 			f.get(mediaPath + "106.1.m4s")
 		}
 		f.advanceConfirmed(reportInterval)
-		fields := append(buildPlaylistFields(variantBlocking), httpserver.Field{Name: "CMSD-Dynamic", Value: `"edge-1";mb=850`})
-		require.Equal(f, httpserver.NewHead(http.StatusOK, fields), f.get(playlistPath+"?_HLS_msn=106").response().Head)
+		expected := httpserver.NewFrequentHead(buildPlaylistFields(variantBlocking), httpserver.Field{Name: "CMSD-Dynamic", Value: `"edge-1";mb=850`})
+		require.Equal(f, expected, f.get(playlistPath+"?_HLS_msn=106").response().Head)
 	})
 }

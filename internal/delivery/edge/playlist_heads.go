@@ -2,7 +2,6 @@ package edge
 
 import (
 	"fmt"
-	"net/http"
 	"sync"
 	"time"
 
@@ -20,7 +19,7 @@ const (
 
 var playlistHeads = func() (heads [variantCount]*httpserver.Head) {
 	for variant := range playlistVariant(variantCount) {
-		heads[variant] = httpserver.NewHead(http.StatusOK, buildPlaylistFields(variant))
+		heads[variant] = httpserver.NewFrequentHead(buildPlaylistFields(variant))
 	}
 	return heads
 }()
@@ -66,7 +65,7 @@ func (c *channel) findPlaylistHead(variant playlistVariant, ceilingKbps int, ups
 	if head := cache.heads[key]; head != nil {
 		return head
 	}
-	fields := buildPlaylistFields(variant)
+	var fields []httpserver.Field
 	if ceilingKbps > 0 {
 		fields = append(fields, httpserver.Field{Name: "CMSD-Dynamic", Value: fmt.Sprintf("%q;mb=%d", c.config.Name, ceilingKbps)})
 	}
@@ -76,6 +75,6 @@ func (c *channel) findPlaylistHead(variant playlistVariant, ceilingKbps int, ups
 	if len(cache.heads)%maxCachedHeadCount == 0 {
 		cache.heads = map[headKey]*httpserver.Head{}
 	}
-	cache.heads[key] = httpserver.NewHead(http.StatusOK, fields)
+	cache.heads[key] = httpserver.NewFrequentHead(buildPlaylistFields(variant), fields...)
 	return cache.heads[key]
 }

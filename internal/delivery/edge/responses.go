@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	mediaHead = httpserver.NewHead(http.StatusOK, []httpserver.Field{
+	mediaHead = httpserver.NewFrequentHead([]httpserver.Field{
 		{Name: "Content-Type", Value: "video/mp4"},
 		{Name: "Cache-Control", Value: "max-age=60, immutable"},
 		frontend.AllowOriginField,

@@ -87,7 +87,7 @@ func (p http1Protocol) abort(s *stream) {
 func (p http1Protocol) addHead(output *batch, s *stream) {
 	response := s.takeResponse()
 	output.addCopy(response.http1Head)
-	output.addCopy(p.worker.http1Date)
+	output.addCopy(p.worker.date.http1Field)
 	if s.isBounded {
 		output.addCopy(p.worker.timing.update().http1Field)
 	}

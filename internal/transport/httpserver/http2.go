@@ -39,7 +39,8 @@ type http2Protocol struct {
 	// lastResetID is the highest that the server has reset.
 	lastResetID uint32
 
-	hasPreface, hasSettings, hasSentHead, hasFailed bool
+	hasPreface, hasSettings, hasFailed bool
+	table                              headerTable
 
 	// partialHeaders is a HEADERS frame that awaits CONTINUATION frames, or nil.
 	partialHeaders *headerBlock
@@ -204,6 +205,8 @@ func (p *http2Protocol) applySetting(setting http2.Setting) error {
 		return err
 	}
 	switch setting.ID {
+	case http2.SettingHeaderTableSize:
+		p.table.isDisabled = p.table.isDisabled || setting.Val < http2frame.InitialHeaderTableSize
 	case http2.SettingMaxFrameSize:
 		p.maxFrameSize = int(setting.Val)
 	case http2.SettingInitialWindowSize:

@@ -91,15 +91,13 @@ func (p *http2Protocol) addHeadersFrame(output *batch, s *stream) (isFinished bo
 	if isExpiring && response.status == http.StatusOK && s.unsentSize > min(s.sendWindow, p.sendWindow) {
 		s.expiry = source.GetExpiry()
 	}
-	if !p.hasSentHead {
-		block, p.hasSentHead = append(block, disableDynamicTable), true
+	var timing *timingField
+	if s.isBounded {
+		timing = p.worker.timing.update()
 	}
-	block = append(append(block, response.http2Head...), p.worker.http2Date...)
+	block = p.table.appendHead(block, response.Head, &p.worker.date, timing)
 	if digits := response.contentLength; digits != "" {
 		block = appendShortString(append(block, contentLengthName...), digits)
-	}
-	if s.isBounded {
-		block = append(block, p.worker.timing.update().http2Field...)
 	}
 	p.worker.headerBlock = block
 	flags := http2.FlagHeadersEndHeaders | selectEndStreamFlag(s.isSent())

@@ -2,7 +2,6 @@ package httpserver
 
 import (
 	"crypto/tls"
-	"net/http"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -41,10 +40,9 @@ type loopWorker struct {
 	// sentSize is the total output, and countedSize the part of it that the metrics include.
 	sentSize, countedSize int64
 
-	dateSecond           int64
-	http1Date, http2Date []byte
-	paths                pathCache
-	timing               timingField
+	date   dateField
+	paths  pathCache
+	timing timingField
 }
 
 func newLoopWorker(loop *eventloop.Loop, server *LoopServer) *loopWorker {
@@ -58,7 +56,7 @@ func newLoopWorker(loop *eventloop.Loop, server *LoopServer) *loopWorker {
 	loop.SetHandshakeWaitLimit(w.options.HandshakeWaitLimit)
 	w.fields.request = &w.request
 	w.handler = w.options.NewHandler(w)
-	w.updateDate(loop.Now())
+	w.date.update(loop.Now())
 	w.ticker = loop.NewTimer(w.tick)
 	w.ticker.Reset(loop.Now())
 	return w
@@ -106,8 +104,8 @@ func (w *loopWorker) drain() {
 func (w *loopWorker) tick() {
 	now := time.Now()
 	w.ticker.Reset(now.Add(w.options.TickInterval))
-	if now.Unix() != w.dateSecond {
-		w.updateDate(now)
+	if now.Unix() != w.date.second {
+		w.date.update(now)
 		w.answers.logLateAnswers(w.options.Logger)
 	}
 	w.countOverload()
@@ -128,11 +126,6 @@ func (w *loopWorker) countOverload() {
 	if w.isOverloaded = w.loop.Delay() > eventloop.DefaultBudget/2+2*TickInterval; w.isOverloaded && !wasOverloaded {
 		w.metrics.overloads.Inc()
 	}
-}
-
-func (w *loopWorker) updateDate(now time.Time) {
-	field := Field{"Date", now.UTC().Format(http.TimeFormat)}
-	w.dateSecond, w.http1Date, w.http2Date = now.Unix(), appendHTTP1Field(nil, field), encodeHTTP2Fields(field)
 }
 
 // resetRequest returns the worker's one Request, which each parser fills in turn.

@@ -27,6 +27,9 @@ type Head struct {
 	// header block that uses no dynamic table, so it is valid on every connection.
 	http1Head []byte
 	http2Head []byte
+	// slotted and http2Literals replace http2Head in a head of NewFrequentHead.
+	slotted       []slottedField
+	http2Literals []byte
 }
 
 // NewHead returns a head that keeps fields. They must not include Content-Length.
@@ -134,8 +137,23 @@ func encodeHTTP2Fields(fields ...Field) []byte {
 		// Writing to a bytes.Buffer cannot fail.
 		_ = encoder.WriteField(hpack.HeaderField{Name: strings.ToLower(field.Name), Value: field.Value})
 	}
-	// The encoder starts with disableDynamicTable, which a connection sends only in its first block.
+	// The encoder starts with disableDynamicTable, which a connection sends only if its client asks.
 	return block.Bytes()[1:]
+}
+
+// encodeInsertion returns the representation that adds field to the dynamic table, and depends on no entry of that.
+func encodeInsertion(field Field) []byte {
+	name := strings.ToLower(field.Name)
+	block := append(make([]byte, 0, maxEntrySize), insertedField)
+	return appendHuffmanString(appendHuffmanString(block, name), field.Value)
+}
+
+// appendHuffmanString appends an HPACK string literal of fewer than 127 bytes, with Huffman coding if that is shorter.
+func appendHuffmanString(block []byte, text string) []byte {
+	if length := hpack.HuffmanEncodeLength(text); length < uint64(len(text)) {
+		return hpack.AppendHuffmanString(append(block, prefixFlag|byte(length)), text)
+	}
+	return appendShortString(block, text)
 }
 
 // BodySize returns the total size of Body.

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"net/http"
 	"strconv"
 	"time"
 )
@@ -23,14 +24,25 @@ func formatTimingValue(milliseconds int64) string {
 // timingField caches the field's encodings for the current millisecond.
 type timingField struct {
 	milliseconds           int64
-	http1Field, http2Field []byte
+	http1Field, http2Value []byte
 }
 
 func (f *timingField) update() *timingField {
 	if milliseconds := time.Since(timingEpoch).Milliseconds(); milliseconds != f.milliseconds || f.http1Field == nil {
 		value := formatTimingValue(milliseconds)
 		f.milliseconds, f.http1Field = milliseconds, appendHTTP1Field(f.http1Field[:0], Field{timingFieldName, value})
-		f.http2Field = appendShortString(append(f.http2Field[:0], http2TimingName...), value)
+		f.http2Value = appendHuffmanString(f.http2Value[:0], value)
 	}
 	return f
+}
+
+// dateField caches the encodings of Date for the current second.
+type dateField struct {
+	second                            int64
+	http1Field, http2Field, insertion []byte
+}
+
+func (f *dateField) update(now time.Time) {
+	field := Field{"Date", now.UTC().Format(http.TimeFormat)}
+	*f = dateField{now.Unix(), appendHTTP1Field(nil, field), encodeHTTP2Fields(field), encodeInsertion(field)}
 }

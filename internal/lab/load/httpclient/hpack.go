@@ -69,3 +69,32 @@ func appendLiteral(block []byte, representation byte, value string) []byte {
 	}
 	return hpack.AppendHuffmanString(block, value)
 }
+
+// changesTable reports whether a header block may change the dynamic table. Any other block need not be decoded.
+func changesTable(block []byte) bool {
+	const indexedFlag, literalMask, maxLiteralPrefix = 0x80, 0xe0, 0x0f
+	for len(block) > 0 {
+		first := block[0]
+		if block = block[1:]; first >= indexedFlag && first != indexedFlag|maxPrefixLength {
+			continue
+		}
+		if first&literalMask != 0 {
+			return true
+		}
+		stringCount := 1
+		switch first & maxLiteralPrefix {
+		case 0:
+			stringCount++
+		case maxLiteralPrefix:
+			_, size := binary.Uvarint(block)
+			block = block[max(size, 0):]
+		}
+		for range stringCount {
+			if len(block) == 0 || block[0]&maxPrefixLength == maxPrefixLength || int(block[0]&maxPrefixLength) >= len(block) {
+				return true
+			}
+			block = block[1+block[0]&maxPrefixLength:]
+		}
+	}
+	return false
+}

@@ -29,3 +29,15 @@ func TestRequestsDecodeBeforeAndAfterTheTableShrinks(t *testing.T) {
 		}, fields)
 	}
 }
+
+func FuzzBlockThatChangesNoTableInsertsNothing(f *testing.F) {
+	f.Add([]byte("\x88\x0f\x0d\x0212\x00\x01a\x01b"))
+	f.Add([]byte("\x88\x0f\x0d\x0212\x40\x01a\x01b"))
+	f.Fuzz(func(t *testing.T, block []byte) {
+		decoder := hpack.NewDecoder(http2frame.InitialHeaderTableSize, nil)
+		if _, err := decoder.DecodeFull(block); !changesTable(block) && err == nil {
+			_, err = decoder.DecodeFull([]byte{indexedNewestEntry})
+			require.Error(t, err)
+		}
+	})
+}

@@ -22,7 +22,11 @@ const (
 	indexedStatusOK = 0x88
 )
 
-var encodedCMSDName = hpack.AppendHuffmanString(nil, cmsdName)
+var (
+	encodedCMSDName = hpack.AppendHuffmanString(nil, cmsdName)
+	// literalCMSDName starts a field that enters no table.
+	literalCMSDName = appendLiteral(nil, 0, cmsdName)
+)
 
 var codecPool = sync.Pool{New: func() any { return http2frame.NewCodec(largeFrameSize) }}
 
@@ -38,8 +42,8 @@ type frameReader struct {
 	hasLaterInput bool
 
 	decoder *hpack.Decoder
-	// isTableEmpty means that the server has set its dynamic table's size to 0, so that no block depends on another.
-	isTableEmpty bool
+	// isCMSDIndexed means that the server has put that field into its dynamic table, so that any block may refer to it.
+	isCMSDIndexed bool
 	// header and endsStream describe the header block that is being decoded.
 	header     Header
 	endsStream bool
@@ -201,20 +205,16 @@ func (c *http2Conn) startHeaderBlock(frame http2.FrameHeader, fragment []byte) {
 		c.needsTiming || c.blockCount < sampledBlockInterval || c.blockCount%sampledBlockInterval == 0
 	c.blockCount++
 	isWhole := frame.Flags.Has(http2.FlagHeadersEndHeaders) && len(fragment) > 1
-	if isWhole && c.isTableEmpty && fragment[0] == indexedStatusOK && !c.readsAllFields {
+	if isWhole && fragment[0] == indexedStatusOK && !c.readsAllFields && !c.isCMSDIndexed && !changesTable(fragment) {
 		c.header.Status = http.StatusOK
 		c.deliverHeader(frame.StreamID)
 		return
 	}
-	// Only the start of a block can change the table's size (RFC 7541 section 4.2).
-	if !isWhole || isTableUpdate(fragment[0]) {
-		c.isTableEmpty = isWhole && fragment[0] == emptyTableUpdate && !isTableUpdate(fragment[1])
-	}
 	c.decoder.SetEmitEnabled(true)
 	c.decodeHeaderFragment(frame, fragment)
+	isLiteral := hasCMSD && bytes.Contains(fragment, literalCMSDName)
+	c.isCMSDIndexed = c.isCMSDIndexed || c.header.CMSDDynamic != "" && !isLiteral
 }
-
-func isTableUpdate(first byte) bool { return first&0xe0 == emptyTableUpdate }
 
 func (c *http2Conn) decodeHeaderFragment(frame http2.FrameHeader, fragment []byte) {
 	_, err := c.decoder.Write(fragment)
