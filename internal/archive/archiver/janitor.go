@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"sync"
@@ -64,6 +65,7 @@ func (j *janitor) runPass(ctx context.Context) error {
 	for _, channel := range channels {
 		j.channels[channel.ID] = channel
 	}
+	maps.DeleteFunc(j.applied, func(id uint64, _ archive.Channel) bool { return j.channels[id].ID == 0 })
 	var group errgroup.Group
 	group.SetLimit(maxReviewCount)
 	j.assignments.setNodes(j.Self, j.Directory.ListNodes(topology.RoleArchiver))
@@ -134,13 +136,8 @@ func (j *janitor) syncChannel(ctx context.Context, channelID uint64) (archive.Ch
 		return stored, err
 	}
 	if err == nil && !reflect.DeepEqual(stored, current) {
-		for id, err := range j.Archive.ListBroadcasts(ctx, channelID, nil) {
-			if err == nil {
-				err = j.scheduleReview(ctx, archive.Review{ID: id, DueSeconds: time.Now().Unix() + 1})
-			}
-			if err != nil {
-				return current, err
-			}
+		if err := j.scheduleRecordings(ctx, channelID); err != nil {
+			return current, err
 		}
 		if err := j.Archive.WriteChannel(ctx, current); err != nil {
 			return current, err
@@ -150,6 +147,21 @@ func (j *janitor) syncChannel(ctx context.Context, channelID uint64) (archive.Ch
 	defer j.mutex.Unlock()
 	j.applied[channelID] = current
 	return current, nil
+}
+
+func (j *janitor) scheduleRecordings(ctx context.Context, channelID uint64) error {
+	const maxWriteCount = 32
+	var group errgroup.Group
+	group.SetLimit(maxWriteCount)
+	for id, err := range j.Archive.ListBroadcasts(ctx, channelID, nil) {
+		group.Go(func() error {
+			if err != nil {
+				return err
+			}
+			return j.scheduleReview(ctx, archive.Review{ID: id, DueSeconds: time.Now().Unix() + 1})
+		})
+	}
+	return group.Wait()
 }
 
 func (j *janitor) reviewRecording(ctx context.Context, review archive.Review) error {
