@@ -174,7 +174,7 @@ paths:
       summary: Delete a broadcast's recording, cues and entry in the history. Its usage stays.
       description: 409 if it is held or has not ended.
       responses:
-        "204": { description: "Deleted. An archiver removes the objects within seconds." }
+        "204": { description: "Deleted. An archiver removes the objects within half a minute." }
         default: { $ref: "#/components/responses/Error" }
   /v1/usage:
     get:
