@@ -15,7 +15,7 @@ Four causes are independent of each other:
 
 ## Transport
 
-All options use the same protocol: headers and barriers twice, and one stream per rung. One client follows 240p, 480p and 1080p for 60 s, which is
+All options use the same protocol: headers and barriers twice (now three times), and one stream per rung. One client follows 240p, 480p and 1080p for 60 s, which is
 6.9 Mbit/s. The loss is 0.5% each way. A cell is the rate received in Mbit/s, and what played. One run each.
 
 | Transport | 80 ms | 170 ms | 250 ms |
@@ -31,11 +31,14 @@ The QUIC version is the commit "Try QUIC streams for the lanes of far links".
 
 BBR is set on a socket after it has connected, since a route's algorithm replaces an earlier choice. Any user may select it once the module is loaded.
 
-## Two copies of headers and barriers
+## Copies of headers and barriers
 
-A playlist needs only headers, so they are sent apart from the payloads, on two connections with an implicit sequence number. The receiver takes
-each from the copy that has it first. The tree still sees one ordered stream, so its protocol did not change. A request now fails only if both copies
+A playlist needs only headers, so they are sent apart from the payloads, on several connections with an implicit sequence number. The receiver takes
+each from the copy that has it first. The tree still sees one ordered stream, so its protocol did not change. A request now fails only if all copies
 stall together. UDP with repeated datagrams would do better still, but needs another port and its own encryption. It was not built.
+
+Two copies suffice for one channel. With 150 channels on a link of 250 ms and 0.5% loss, each copy is stalled most of the time. In alternating runs on
+busy cores, two copies refused 1.7 and 1.9% of the blocking requests, and **three** 0.6 and 0.7%. Only the first run had a valid timer delay.
 
 Pushed headers omit an unchanged ladder and init sections, and a subscription's headers are compressed, so that a window fits TCP's initial
 congestion window. Neither was measured by itself on a far link.
@@ -52,6 +55,13 @@ Separate connections isolate rungs from each other's loss, but not from a shared
 | **Judged every 50 ms while the lane has data, and raised only as far as the path has delivered** (chosen) | 0%, 0 | 0.3%, 0 |
 
 The second version failed because a shed rung sends no payloads, so nothing slowed its backlog, and because single fetches raised the limit without testing it.
+A client that also took 360p, which fits, then got only 11% of its parts in time: all lanes yielded alike, BBR took seconds to recover from a low limit, and 360p
+inherited the backoff of 1080p. The highest busy lane now yields first, a reduction is at most a half, and each rung has its own backoff. The threshold rose from 60 to 90 ms,
+because delayed acknowledgements alone kept a slow lane at 60. At 4 Mbit/s and 150 ms, 360p and 480p then lost no part in five runs of six, and 480p 29% in the sixth.
+
+At 2 Mbit/s and 250 ms, with 8 Mbit/s requested, the first 45 s refused 1 to 13%, and the worst runs changed parent and started again on a second link. A far parent
+that still pushes records is now kept for 3 s, which gave 1 to 7%. The rest is the overshoot of four slow starts at once.
+
 Shedding is per channel, so that a relay's slow channel does not take a rung from its other channels.
 
 ## The first viewer
@@ -60,7 +70,7 @@ A cold start took a TCP and a TLS handshake, a probe, a subscription, and four r
 first two, and a subscription that travels with the probe removes the fourth: 0.32 s at 250 ms, where 219071b needed 3.1 s. The window stays hidden until a barrier has
 passed, because only that says whose records they are.
 
-Whether a link is far is taken from the kernel's round-trip time at the handshake. A time measured in the process would grow in an overload, and six more
+Whether a link is far is taken from the kernel's round-trip time at the handshake. A time measured in the process would grow in an overload, and seven more
 handshakes per link would then add to it. Timeouts follow the barriers' own round trip, which includes a relay's link.
 
 ## The player stayed at 300 kbit/s

@@ -12,8 +12,9 @@ const (
 	// maxFetchCount bounds the unanswered fetches per parent. It limits the rate of backfill, and the bytes that can
 	// be queued ahead of a live record to about 1 MB.
 	maxFetchCount = 4
-	// maxFarFetchCount applies to each rung's lane of a far link. It lets a viewer's start or switch take one round trip.
-	maxFarFetchCount = 16
+	// maxFarFetchCount applies to each rung's lane of a far link. It lets a viewer's start or switch take one round trip. The
+	// lowest rung's payloads are small, and every new channel needs them.
+	maxFarFetchCount, maxLowestFarFetchCount = 16, 64
 	// backfillDuration is how much media is fetched unasked: before the live edge by a new subscriber, which reaches
 	// the keyframe at which a low-latency player starts, and after a requested part. Fetching the whole window would
 	// quadruple the traffic that follows a zone loss.
@@ -167,6 +168,8 @@ func (c *channel) findUnsentFetch(source *parent) (first *fetch) {
 		pending, limit := &c.fetches[index], maxFetchCount
 		if pending.rungs&c.shedding.rungs != 0 {
 			limit = 1
+		} else if source.hasLanes && pending.rungs == lowestRung {
+			limit = maxLowestFarFetchCount
 		} else if source.hasLanes {
 			limit = maxFarFetchCount
 		}

@@ -12,7 +12,7 @@ import (
 const (
 	// controlCopyCount is the number of a far link's connections that carry every message of controlLane. A lost packet
 	// stops a connection for over a round trip, which is longer than a blocking request can wait.
-	controlCopyCount = 2
+	controlCopyCount = 3
 	// connectionCount is that of a far link: first the copies of controlLane, and then one for each other lane.
 	connectionCount = controlCopyCount + laneCount - 1
 	// maxUnsentSize bounds the payloads that wait for their connections to join.
@@ -45,8 +45,7 @@ type bundle struct {
 	// unsent holds the messages of each connection that has not joined yet.
 	unsent     [connectionCount][]encodedMessage
 	unsentSize int
-	// limiters holds one for each connection of an upper rung.
-	limiters [connectionCount]rateLimiter
+	limiter    rateLimiter
 
 	receiveMutex sync.Mutex
 	// hasAdvanced is signaled when receivedCount grows or the bundle closes.
@@ -108,9 +107,7 @@ func (b *bundle) send(lane int, sent encodedMessage, unflushed *flushList) {
 	if index := controlCopyCount + lane - 1; b.isFar && lane != controlLane {
 		if b.conns[index] != nil {
 			unflushed.queue(b.conns[index], sent)
-			if lane > selectLane(lowestRung, true) {
-				b.limiters[index].activate(b.conns[index])
-			}
+			b.limiter.activate(lane, b.conns[index])
 		} else if !b.isClosed {
 			b.unsent[index] = append(b.unsent[index], sent)
 			if b.unsentSize += sent.bufferSize; b.unsentSize > maxUnsentSize {
@@ -140,9 +137,7 @@ func (b *bundle) join(bundleID uint64, index int, conn *wire.Conn) {
 	encodedMessage{messageType: typeJoin, body: [][]byte{codec.Marshal(nil, request.visitFields)}}.sendOn(conn)
 	for _, sent := range b.unsent[index] {
 		sent.sendOn(conn)
-	}
-	if b.unsent[index] != nil && index > controlCopyCount {
-		b.limiters[index].activate(conn)
+		b.limiter.activate(index-controlCopyCount+1, conn)
 	}
 	b.unsent[index] = nil
 }

@@ -264,3 +264,17 @@ func TestEarlySubscriptionEndsIfTheEdgeTakesTheWritersOffer(t *testing.T) {
 	require.Equal(t, s.writerName, edge.parentName())
 	require.Same(t, state.route.parent, state.route.subscribedTo)
 }
+
+func TestFarEdgeLeavesARelayThatPushesRecordsOnlyIfItsBarriersStayLate(t *testing.T) {
+	s := startFarNodes(t, 1, 2, 1, 250*time.Millisecond)
+	edge := s.nodes["edge-000"]
+	edge.watchChannel()
+	s.runFor(3 * time.Second)
+	relayName := edge.parentName()
+	s.nodes[relayName].barrierDelay = time.Second
+	s.runFor(maxCongestionDuration - time.Second)
+	require.Equal(t, relayName, edge.parentName())
+	s.nodes[relayName].barrierDelay = time.Hour
+	s.runFor(2 * maxCongestionDuration)
+	require.NotEqual(t, relayName, edge.parentName())
+}

@@ -18,7 +18,7 @@ func (t *tree) handleRecord(now time.Duration, state *channel, received message)
 		t.sendSubscription(now, state, source)
 		return
 	}
-	state.route.parentShedRungs = received.shedRungs
+	state.route.parentShedRungs, state.route.lastPushAt = received.shedRungs, now
 	for rungs := range splitRungs(received.promisedRungs, source.hasLanes) {
 		state.fetches = append(state.fetches, fetch{payloadID: payloadID{record.Position, rungs}, isSent: true, promisedAt: now})
 	}

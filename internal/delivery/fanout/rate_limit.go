@@ -3,6 +3,7 @@ package fanout
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +12,8 @@ import (
 
 const (
 	// maxQueueingDelay is what the upper rungs may add to a far link's round trip. A blocking request has 200 ms to spare.
-	maxQueueingDelay = 60 * time.Millisecond
+	// Delayed acknowledgements add up to 40 ms to the measurement.
+	maxQueueingDelay = 90 * time.Millisecond
 	// A lane is measured every rateLimitInterval, until it is idle and rateLimitDuration has passed since its last payload.
 	rateLimitInterval = 50 * time.Millisecond
 	rateLimitDuration = time.Second
@@ -23,66 +25,90 @@ const (
 	rateGrowth    = 1.15
 )
 
-// rateLimiter makes the lane of an upper rung yield at a bottleneck. Separate connections do not suffice there, because BBR
-// fills the bottleneck's queue, in which barriers, headers and the lowest rung then wait or are dropped.
+// laneRates makes the lanes of the upper rungs yield at a bottleneck, the highest first. Separate connections do not suffice there,
+// because BBR fills the bottleneck's queue, in which barriers, headers and the lowest rung then wait or are dropped.
+type laneRates [laneCount]laneRate
+
+type laneRate struct {
+	// limit is 0 until the first reduction.
+	limit float64
+	// nextChangeAt leaves a change one round trip to take effect.
+	nextChangeAt time.Time
+	// yieldsUntil is the time until which queueing delay is attributed to this lane, and not to a lower one.
+	yieldsUntil time.Time
+}
+
+// update takes the measurement of a lane that has unacknowledged data. It returns the lane's new limit, or 0 if that is unchanged.
+func (r *laneRates) update(now time.Time, lane int, path wire.Path) (bytesPerSecond int) {
+	rate := &r[lane]
+	if rate.limit != minLaneRate {
+		rate.yieldsUntil = now.Add(2 * path.RoundTrip)
+	}
+	isQueueing := path.RoundTrip-path.MinRoundTrip > maxQueueingDelay
+	switch {
+	case now.Before(rate.nextChangeAt), isQueueing && slices.ContainsFunc(r[lane+1:], func(higher laneRate) bool { return now.Before(higher.yieldsUntil) }):
+		return 0
+	case isQueueing:
+		// One sample of the delivery rate can be far too low, and BBR recovers slowly from a low limit.
+		rate.limit = max(rateReduction*min(cmp.Or(rate.limit, maxLaneRate), path.DeliveryRate), rate.limit/2, minLaneRate)
+	case rate.limit == 0 || path.DeliveryRate < rateReduction*rate.limit:
+		return 0 // The path has not shown that it carries the present limit.
+	default:
+		rate.limit = min(rateGrowth*rate.limit, maxLaneRate)
+	}
+	rate.nextChangeAt = now.Add(path.RoundTrip)
+	return int(rate.limit)
+}
+
+// rateLimiter applies laneRates to a bundle's connections. It has a goroutine only while they carry data.
 type rateLimiter struct {
-	// rate is 0 until the first reduction. It belongs to the goroutine of run.
-	rate float64
-	// mutex guards activeUntil, which is zero unless that goroutine exists.
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	rates laneRates
+	conns [laneCount]*wire.Conn
+	// activeUntil is zero unless the goroutine exists.
 	activeUntil time.Time
 }
 
-// update returns the lane's new limit, or 0 if it is unchanged.
-func (l *rateLimiter) update(path wire.Path) (bytesPerSecond int) {
-	switch {
-	case path.RoundTrip-path.MinRoundTrip > maxQueueingDelay:
-		l.rate = max(rateReduction*min(cmp.Or(l.rate, maxLaneRate), path.DeliveryRate), minLaneRate)
-	case l.rate == 0 || path.DeliveryRate < rateReduction*l.rate:
-		return 0 // The path has not shown that it carries the present limit.
-	default:
-		l.rate = min(rateGrowth*l.rate, maxLaneRate)
-	}
-	return int(l.rate)
-}
-
 // activate is called with each payload.
-func (l *rateLimiter) activate(conn *wire.Conn) {
+func (l *rateLimiter) activate(lane int, conn *wire.Conn) {
+	if lane <= selectLane(lowestRung, true) {
+		return
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.activeUntil.IsZero() {
-		go l.run(conn)
-	}
-	l.activeUntil = time.Now().Add(rateLimitDuration)
-}
-
-func (l *rateLimiter) run(conn *wire.Conn) {
-	for {
-		path, err := conn.MeasurePath()
-		if err != nil {
-			return // The connection's receiving goroutine reports its failure.
-		}
-		delay := rateLimitInterval
-		if !path.IsIdle {
-			if rate := l.update(path); rate > 0 {
-				_, delay = conn.LimitRate(rate), max(delay, path.RoundTrip)
+		go func() {
+			for l.measureLanes() {
+				select {
+				case <-conn.Done():
+					return
+				case <-time.After(rateLimitInterval):
+				}
 			}
-		} else if l.deactivate() {
-			return
-		}
-		select {
-		case <-conn.Done():
-			return
-		case <-time.After(delay):
-		}
+		}()
 	}
+	l.conns[lane], l.activeUntil = conn, time.Now().Add(rateLimitDuration)
 }
 
-func (l *rateLimiter) deactivate() (isDone bool) {
+func (l *rateLimiter) measureLanes() (isActive bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if isDone = time.Now().After(l.activeUntil); isDone {
+	now := time.Now()
+	isActive = now.Before(l.activeUntil)
+	for lane, conn := range slices.Backward(l.conns[:]) {
+		if conn == nil {
+			continue
+		}
+		// The connection's receiving goroutine reports its failure.
+		if path, err := conn.MeasurePath(); err == nil && !path.IsIdle {
+			if limit := l.rates.update(now, lane, path); limit > 0 {
+				_ = conn.LimitRate(limit)
+			}
+			isActive = true
+		}
+	}
+	if !isActive {
 		l.activeUntil = time.Time{}
 	}
-	return isDone
+	return isActive
 }

@@ -9,21 +9,30 @@ import (
 	"vaselka/internal/transport/wire"
 )
 
-func TestLaneYieldsToQueueingDelayAndRecovers(t *testing.T) {
+func TestHighestLaneYieldsToQueueingDelayFirstAndRecovers(t *testing.T) {
 	const roundTrip = 150 * time.Millisecond
-	var limiter rateLimiter
-	clearPath := wire.Path{RoundTrip: roundTrip + maxQueueingDelay/2, MinRoundTrip: roundTrip, DeliveryRate: 1e6}
-	require.Zero(t, limiter.update(clearPath), "a path without a queue has no limit")
-
-	fullPath := wire.Path{RoundTrip: roundTrip + 2*maxQueueingDelay, MinRoundTrip: roundTrip, DeliveryRate: 1e6}
-	require.InDelta(t, 700e3, limiter.update(fullPath), 1)
-	for range 20 {
-		limiter.update(fullPath)
+	var rates laneRates
+	now := time.Now()
+	measure := func(queueingDelay time.Duration, roundCount int) (lowerLimit, higherLimit float64) {
+		for range roundCount {
+			path := wire.Path{RoundTrip: roundTrip + queueingDelay, MinRoundTrip: roundTrip, DeliveryRate: 1e6}
+			rates.update(now, 5, path)
+			rates.update(now, 2, path)
+			now = now.Add(path.RoundTrip)
+		}
+		return rates[2].limit, rates[5].limit
 	}
-	require.Equal(t, minLaneRate, limiter.update(fullPath))
+	lower, higher := measure(maxQueueingDelay/2, 10)
+	require.Zero(t, lower+higher, "a path without a queue has no limit")
 
-	for range 100 {
-		limiter.update(clearPath)
-	}
-	require.InDelta(t, 1.5e6, limiter.rate, 0.2e6, "the limit grows only as far as the path has delivered")
+	lower, higher = measure(2*maxQueueingDelay, 2)
+	require.Zero(t, lower)
+	require.InDelta(t, 490e3, higher, 1)
+
+	lower, higher = measure(2*maxQueueingDelay, 30)
+	require.Equal(t, [2]float64{minLaneRate, minLaneRate}, [2]float64{lower, higher})
+
+	lower, higher = measure(0, 100)
+	require.InDelta(t, 1.5e6, lower, 0.2e6, "the limit grows only as far as the path has delivered")
+	require.Equal(t, lower, higher)
 }

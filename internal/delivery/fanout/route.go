@@ -16,7 +16,10 @@ const (
 	// maxStaleBackoff limits the doubling of staleAfter for an edge that changes parent repeatedly. The fault is then
 	// its own load or link, and each change costs more traffic.
 	maxStaleBackoff = 3
-	maxRoundTrip    = 500 * time.Millisecond
+	// maxRoundTrip is the longest round trip that extends a timeout.
+	maxRoundTrip = 500 * time.Millisecond
+	// maxCongestionDuration leaves a child the time to shed rungs.
+	maxCongestionDuration = 3 * time.Second
 	// queueDelayFactor is the number of queues in which a barrier waits.
 	queueDelayFactor = 10
 )
@@ -47,7 +50,8 @@ type route struct {
 	// subscribedTo is parent or nil. In routeSearching, it can be a far node that has not answered its probe yet.
 	subscribedTo               *parent
 	isEarlySubscriptionRefused bool
-	// parentShedRungs is from the newest pushed record.
+	// lastPushAt is the arrival of the newest pushed record, and parentShedRungs is from it.
+	lastPushAt      time.Duration
 	parentShedRungs media.RungSet
 	// roundTrip is the least time that a barrier takes. nextBarrierAt is used only if that shortens the interval.
 	roundTrip, nextBarrierAt time.Duration
@@ -106,6 +110,12 @@ func (c *channel) updateRoundTrip() {
 	c.route.roundTrip = min(max(2*c.upstream.getEstimate(), c.route.parent.roundTrip), maxRoundTrip)
 }
 
+// isCongested reports that a far parent still pushes records, although its barriers have lately been late. Other far parents share
+// the bottleneck, and a second link would start by filling its queue.
+func (r *route) isCongested(now time.Duration) bool {
+	return r.parent.hasLanes && now-r.lastPushAt < staleAfter+r.roundTrip && now-r.outageStart() < maxCongestionDuration
+}
+
 // isSlowerThan reports that the parent has not passed the barrier that another node has. If it has, the delay is this node's or the
 // writer's, and a second subscription would add to it.
 func (r *route) isSlowerThan(passed *passedProbe) bool { return r.healthyAt < passed.startedAt }
@@ -140,6 +150,9 @@ func (t *tree) advanceRoute(now time.Duration, state *channel) []topology.Node {
 	case routeReplacing:
 		if adoptionAt := route.replacement.passedAt + forwardingInterval; now < adoptionAt {
 			t.setTimer(state, adoptionAt)
+			return t.selectOutageProbes(now, state)
+		}
+		if route.isCongested(now) {
 			return t.selectOutageProbes(now, state)
 		}
 		t.adoptReplacement(now, state)

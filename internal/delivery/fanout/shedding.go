@@ -21,9 +21,14 @@ const (
 // their payloads, and a request fetches one only while its lane is otherwise idle.
 type shedding struct {
 	// rungs is a rung above the lowest and all higher ones, or empty.
-	rungs media.RungSet
-	// duration applies to the last failure, which was at failedAt.
-	duration, failedAt, retryAt time.Duration
+	rungs   media.RungSet
+	retryAt time.Duration
+	// failures holds the last one of each rung.
+	failures [media.MaxRungCount]rungFailure
+}
+
+type rungFailure struct {
+	at, sheddingDuration time.Duration
 }
 
 // getShedRungs returns the rungs that this node or its parent has shed.
@@ -43,7 +48,7 @@ func (c *channel) updateShedding(now time.Duration) {
 	for index := range c.fetches {
 		switch pending := &c.fetches[index]; {
 		case pending.promisedAt == 0:
-		case now-c.route.healthyAt > maxPayloadLag:
+		case now-c.route.lastPushAt > maxPayloadLag/2:
 			pending.promisedAt = now // An outage of the whole link says nothing about its capacity.
 		case now-pending.promisedAt > maxPayloadLag+2*source.roundTrip:
 			lateRungs, pending.promisedAt = lateRungs|pending.rungs, 0
@@ -52,16 +57,19 @@ func (c *channel) updateShedding(now time.Duration) {
 	firstLateRung := max(bits.TrailingZeros8(uint8(lateRungs)), 1)
 	switch failedRungs := media.AllRungs << firstLateRung; {
 	case failedRungs&^s.rungs != 0:
-		if now-s.failedAt > 2*maxSheddingDuration || s.failedAt == 0 {
-			s.duration = minSheddingDuration
-		} else if now-s.failedAt > s.duration {
-			s.duration = min(2*s.duration, maxSheddingDuration)
+		failure := &s.failures[firstLateRung]
+		if now-failure.at > 2*maxSheddingDuration {
+			failure.sheddingDuration = 0
 		}
-		s.rungs, s.failedAt, s.retryAt = failedRungs, now, now+s.duration
+		*failure = rungFailure{now, min(max(2*failure.sheddingDuration, minSheddingDuration), maxSheddingDuration)}
+		s.rungs, s.retryAt = failedRungs, now+failure.sheddingDuration
 	case s.rungs != 0 && now >= s.retryAt:
 		s.rungs, s.retryAt = s.rungs<<1, now+minSheddingDuration
 		if last := c.window.Last(); last == nil || s.rungs&(1<<len(last.Ladder)-1) == 0 {
 			s.rungs = 0
+		} else {
+			next := s.failures[bits.TrailingZeros8(uint8(s.rungs))]
+			s.retryAt = max(s.retryAt, next.at+next.sheddingDuration)
 		}
 	}
 	// A request that still waits adds its fetch again.
