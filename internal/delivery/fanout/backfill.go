@@ -166,11 +166,12 @@ func (c *channel) hasUnsentFetch() bool {
 func (c *channel) findUnsentFetch(source *parent) (first *fetch) {
 	for index := range c.fetches {
 		pending, limit := &c.fetches[index], maxFetchCount
-		if pending.rungs&c.shedding.rungs != 0 {
+		switch {
+		case pending.rungs&c.shedding.rungs != 0:
 			limit = 1
-		} else if source.hasLanes && pending.rungs == lowestRung {
+		case source.hasLanes && pending.rungs == lowestRung:
 			limit = maxLowestFarFetchCount
-		} else if source.hasLanes {
+		case source.hasLanes:
 			limit = maxFarFetchCount
 		}
 		hasRoom := source.fetchCounts[selectLane(pending.rungs, source.hasLanes)] < limit
