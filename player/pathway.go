@@ -22,6 +22,9 @@ const (
 	// A CDN is slow if a playlist is maxCDNLag later than the earliest ones, or if even those take maxCDNRoundTrip.
 	maxCDNLag       = 250 * time.Millisecond
 	maxCDNRoundTrip = 400 * time.Millisecond
+	// A cache answers its waiting viewers in turn, and adds no send time of its own. A playlist's lag on an idle link therefore counts
+	// as server delay up to maxCacheDelay.
+	maxCacheDelay = 100 * time.Millisecond
 	// The time between two comparisons with the backup doubles from migrationInterval, at most maxComparisonDoublingCount times.
 	maxComparisonDoublingCount = 4
 
@@ -193,6 +196,12 @@ func (s *session) reviewPathway(now time.Duration, active *connection, lag time.
 		state.leaseEnd, state.leaseDuration = now+reportLead+s.drawTime(interval), interval
 	}
 	isLinkIdle := now-s.arrivals.lastByteTime > maxBackToBackTime
+	if clock := &s.sendClock; isLinkIdle {
+		cacheDelay := min(lag, maxCacheDelay, maxServerDelay-clock.serverDelay)
+		s.roundTrip.lastLinkLag -= cacheDelay
+		clock.serverDelay += cacheDelay
+		clock.peakServerDelay = max(clock.peakServerDelay, clock.serverDelay)
+	}
 	state.isSlow = lag > maxCDNLag && (isLinkIdle || s.rung == 0) || s.roundTrip.minimum > maxCDNRoundTrip
 	switch {
 	case s.migration.startTime != 0 || s.findConnection(s.migration.connection) != nil:

@@ -3,6 +3,7 @@ package player_test
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -28,7 +29,7 @@ type cdnState struct {
 	// errorExpiries is keyed by URL.
 	errorExpiries map[string]time.Duration
 	// These apply to firstCDN. failureStatus, unless it is 0, answers its next playlist request.
-	delay         time.Duration
+	delay, jitter time.Duration
 	isClosed      bool
 	failureStatus int
 }
@@ -42,7 +43,10 @@ func formatDirectory(server, directory string) string {
 
 func (s *session) getCDNDelay(request player.Request) time.Duration {
 	if request.Source.Server == firstCDN {
-		return s.cdn.delay
+		if s.cdn.jitter == 0 || request.Kind != player.RequestPlaylist {
+			return s.cdn.delay
+		}
+		return s.cdn.delay + time.Duration(rand.New(rand.NewPCG(uint64(request.ID), 0)).Int64N(int64(s.cdn.jitter)))
 	}
 	return 0
 }
@@ -139,6 +143,15 @@ func TestLongRoundTripDoesNotFallBehindInTheCache(t *testing.T) {
 				require.False(t, request.Position.IsBefore(s.channel.records[len(s.channel.records)-3].Position))
 			}
 		}
+	}
+}
+
+func TestBusyCacheIsNoCongestion(t *testing.T) {
+	s := startCDNSession(t, 1, secondCDN)
+	s.cdn.jitter = 130 * time.Millisecond
+	for range 30 {
+		s.requireReach(time.Second, 0)
+		require.Equal(t, topRung, s.getStatus().Rung)
 	}
 }
 

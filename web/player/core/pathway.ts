@@ -8,7 +8,7 @@ import { leaveEdge } from "./migration.js";
 import { findPart, type Playlist } from "./playlist.js";
 import type { Position } from "./position.js";
 import { getSource } from "./request.js";
-import { maxBackToBackTime } from "./send-clock.js";
+import { maxBackToBackTime, maxServerDelay } from "./send-clock.js";
 import { type Connection, Migration, routerIndex, type Session } from "./state.js";
 import { type Duration, millisecond, second } from "./time.js";
 
@@ -18,6 +18,8 @@ const errorLifetime = 2500 * millisecond;
 const attemptDelay = 50 * millisecond;
 /** Keeps a blocking request within the two segments that an edge accepts. */
 const maxSkippedPartCount = 9;
+/** A cache answers its waiting viewers in turn, so this much of a playlist's lag on an idle link counts as server delay. */
+const maxCacheDelay = 100 * millisecond;
 /** A CDN is slow if a playlist is maxCDNLag later than the earliest ones, or if even those take maxCDNRoundTrip. */
 const maxCDNLag = 250 * millisecond;
 const maxCDNRoundTrip = 400 * millisecond;
@@ -110,7 +112,7 @@ export function recordCDNMediaRefusal({ pathway }: Session, now: Duration, { sta
  * alike, so the player compares the CDN with its backup unless a lower bitrate can still help.
  */
 export function reviewPathway(session: Session, now: Duration, active: Connection, lag: Duration): void {
-  const { pathway, migration } = session;
+  const { pathway, migration, sendClock } = session;
   pathway.attemptCount = 0;
   pathway.isSlow = false;
   if (!isOnCDN(session, active)) {
@@ -123,6 +125,12 @@ export function reviewPathway(session: Session, now: Duration, active: Connectio
     pathway.leaseDuration = pathway.reportInterval;
   }
   const isLinkIdle = now - session.arrivals.lastByteTime > maxBackToBackTime;
+  if (isLinkIdle) {
+    const cacheDelay = Math.min(lag, maxCacheDelay, maxServerDelay - sendClock.serverDelay);
+    session.roundTrip.lastLinkLag -= cacheDelay;
+    sendClock.serverDelay += cacheDelay;
+    sendClock.peakServerDelay = Math.max(sendClock.peakServerDelay, sendClock.serverDelay);
+  }
   pathway.isSlow = (lag > maxCDNLag && (isLinkIdle || !session.rung)) || session.roundTrip.minimum > maxCDNRoundTrip;
   if (migration.startTime || findConnection(session, migration.connection)) return;
   if (pathway.leaveDuration) {
