@@ -42,6 +42,9 @@ A coroutine of a locked thread can be resumed only there, so a handshake keeps i
 An idle cluster loses 1.9 points to a paused zone, and its players drop a third of their bitrate by themselves. After the kill, that version then
 lost a point a second by refusing new viewers at 85% of the lowest rung's capacity. The limit is now 90%. The credit and the players' changes were not timed apart.
 
+With all changes, edges slowed twofold and 3,000 viewers at 2,000 to 2,700 kbit/s lost 2.2, 2.5 and 6.3 points to a paused zone in three valid runs, and kept 50, 36 and 36% of their bitrate.
+In the last of them one edge got three quarters of the lost viewers. Ceilings undershot, because a worker that is behind writes less efficiently, so the estimate now moves slowly through that too.
+
 ## Who gives up bitrate
 
 A crowd's mean bitrate is low because it starts on the lowest rung, so the report now has each audience. Max-min fairness would still give a crowd
@@ -55,10 +58,10 @@ target rises to 90% only to keep half of the recent mean. Raising it for all hel
 ## What the simulation found
 
 `TestEdgeRecoversByItselfFromAnyOverload` closes the loops: late players reconnect, refused ones retry, and all of it takes from one CPU budget.
-It failed three times on the design above.
+Its first version did not throttle a late worker's new connections, and failed three times. The last column is from the final one, over 300 seeds.
 
-| Finding | Change |
-|---|---|
-| With set-up left out entirely, lasting reconnections took 35% beside a target of 80%. The viewers were late, and reconnected. | Set-up beyond 8% of the last seconds gets a budget. |
-| The allowance for failovers saw spare time on a saturated worker, because set-up was subtracted. | It counts lasting set-up as busy. |
-| The estimate had a floor of about 700 viewers, so a worker with less admitted too many for ever. | The floor falls while the worker is behind. |
+| Finding | Change | Viewers served without it |
+|---|---|---|
+| With set-up left out entirely, lasting reconnections took 35% beside a target of 80%. The viewers were late, and reconnected. | Set-up beyond 8% of the last seconds gets a budget. | 0.93 to 1.18 times: the throttle ends that loop too. It stays for lasting swipes, which should not be throttled. |
+| The allowance for failovers saw spare time on a saturated worker, because set-up was subtracted. | It counts lasting set-up as busy. | 0.78 to 1.37 times |
+| The estimate had a floor of about 700 viewers, so a worker with less admitted too many for ever. | The floor falls while the worker is behind. | 0.5 to 1.4 times |

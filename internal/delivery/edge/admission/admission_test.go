@@ -74,6 +74,16 @@ func TestCostOfReconnectionsRefusesNoViewerWhoFailsOver(t *testing.T) {
 	})
 }
 
+func TestLastingConnectionSetupGetsABudget(t *testing.T) {
+	forEachSeed(t, Config{WorkerCount: 1}, func(t *testing.T, s *simulation) {
+		s.cpuShare, s.setupShare = 0.3, 0.3
+		require.Zero(t, s.join(1000, 10*time.Second, PriorityNew))
+		s.run(20 * time.Second)
+		_, deliveredShare := s.run(5 * time.Second)
+		assert.Greater(t, deliveredShare, 0.97)
+	})
+}
+
 func TestCrowdTakesNoBitrateFromPlayingViewersAtFirst(t *testing.T) {
 	for name, config := range map[string]Config{"processor": {WorkerCount: 1}, "link": {WorkerCount: 1, LinkBitrate: 2e9}} {
 		t.Run(name, func(t *testing.T) {

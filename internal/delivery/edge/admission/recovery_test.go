@@ -98,7 +98,11 @@ func (s *crowdSimulation) runCrowd(duration time.Duration) (servedCount float64)
 var seedCount = flag.Uint64("seeds", 12, "number of simulated overloads")
 
 func TestEdgeRecoversByItselfFromAnyOverload(t *testing.T) {
+	seeds := []uint64{192, 283} // These leave each worker less than minWorkRate.
 	for seed := range *seedCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			simulateOverload(t, rand.New(rand.NewPCG(seed, 0)))
@@ -127,7 +131,9 @@ func simulateOverload(t *testing.T, random *rand.Rand) {
 	// Handshakes and their connections may take a third of the time.
 	remainingCapacity := remainingShare*capacity*2/3 - refusalCost*float64(len(s.waiting))*lowestRungCapacity
 	expectedCount := min(0.97*float64(usualCount+crowdCount), 0.75*remainingCapacity)
-	require.Greater(t, s.runCrowd(10*time.Second), expectedCount, "viewers who are served during the overload")
+	servedCount := s.runCrowd(10 * time.Second)
+	require.Greater(t, servedCount, expectedCount, "viewers who are served during the overload")
+	require.Greater(t, servedCount, 0.75*float64(len(s.players)), "admitted viewers who are served")
 
 	s.coreShare = coreShare
 	s.removePlayers(usualCount)
