@@ -1,6 +1,6 @@
 # Swipe to picture on the watch page, over 1 Mbit/s with a round trip of 150 ms. Most swipes lead to another edge.
 seed: 7
-duration: 150s
+duration: 240s
 protocol: http2-tls
 shaper: packet
 channels: {count: 6, zipf_exponent: 0}
