@@ -26,17 +26,6 @@ func getPictureHeight(part harness.RecordedPart) int {
 	return format.Height
 }
 
-func sumAudioSizes(parts []harness.RecordedPart) (size int) {
-	for _, part := range parts {
-		for _, frame := range part.Frames {
-			if frame.Track == media.AudioTrack {
-				size += len(frame.Data)
-			}
-		}
-	}
-	return size
-}
-
 func TestUnwatchedRungCarriesTheLowerOneUntilItIsRequested(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes(nil))
@@ -62,7 +51,6 @@ func TestUnwatchedRungCarriesTheLowerOneUntilItIsRequested(t *testing.T) {
 		}
 	}
 	require.Equal(t, []int{144, 72, 144}, slices.Compact(heights))
-	require.Less(t, sumAudioSizes(lowest.ListParts()[10:30]), sumAudioSizes(parts[10:30])*2/3)
 }
 
 func TestFFmpegPlaysARungFromItsSubstituteOn(t *testing.T) {

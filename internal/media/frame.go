@@ -88,8 +88,6 @@ type Frame struct {
 	CaptureTime time.Time
 	// Data holds NAL units with 4-byte length prefixes, or one raw frame of another codec.
 	Data []byte
-	// ReducedData, unless it is nil, replaces the Data of an audio frame beside the first video track. It is no longer than that.
-	ReducedData []byte
 }
 
 // TicksToDuration converts Timescale ticks to a duration.

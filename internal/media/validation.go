@@ -86,8 +86,6 @@ func (f *Format) ValidateFrame(frame *Frame) error {
 		return fmt.Errorf("frame of track %d at decode time %d has duration 0", frame.Track, frame.DecodeTime)
 	case len(frame.Data) == 0 || len(frame.Data) > MaxFrameSize:
 		return fmt.Errorf("frame of track %d has %d bytes, expected 1 to %d", frame.Track, len(frame.Data), MaxFrameSize)
-	case len(frame.ReducedData) > len(frame.Data):
-		return fmt.Errorf("frame of track %d has %d reduced bytes, expected at most its own %d", frame.Track, len(frame.ReducedData), len(frame.Data))
 	case isAudio:
 		return nil
 	}

@@ -60,13 +60,7 @@ func (j *job) buildEncoderArguments(encoder string, selected encoding) string {
 	return arguments + formatOutput(thumbnailOutput, "-map 0:v -vf %s -c:v mjpeg -q:v 8 -threads 1 -f mpjpeg"+videoTiming, j.buildThumbnailGraph())
 }
 
-// buildAudioArguments has a second output for reduced audio. That has the same configuration, so that a player can change rungs, and
-// the same signal in both channels, so that its bits go to the 7 kHz of speech.
-func buildAudioArguments(hasReducedAudio bool) string {
-	const options = "-af aformat=channel_layouts=mono|stereo:sample_rates=44100|48000%s -c:a aac -b:a %d" + flvOptions
-	arguments := commonOptions + inputOptions + formatOutput(0, options, "", audioBitrate)
-	if hasReducedAudio {
-		arguments += formatOutput(1, options, ",aeval=(val(0)+val(nb_in_channels-1))/2:c=same -aac_coder fast -aac_ms 1 -aac_pns 0 -aac_is 0 -cutoff 7000", reducedAudioBitrate)
-	}
-	return arguments
+func buildAudioArguments() string {
+	return commonOptions + inputOptions +
+		formatOutput(0, "-af aformat=channel_layouts=mono|stereo:sample_rates=44100|48000 -c:a aac -b:a %d"+flvOptions, audioBitrate)
 }

@@ -1,7 +1,6 @@
 package transcoder
 
 import (
-	"iter"
 	"sync/atomic"
 	"time"
 )
@@ -20,7 +19,7 @@ type audioEncoder struct {
 }
 
 // encodeAudio returns once commands is closed and all results are handled, or at a failure.
-func encodeAudio(group *processGroup, hasReducedAudio bool, commands <-chan *command, handleResult func(*result)) (err error) {
+func encodeAudio(group *processGroup, commands <-chan *command, handleResult func(*result)) (err error) {
 	var current *audioEncoder
 	for next := range commands {
 		format := next.Audio.Format
@@ -34,7 +33,7 @@ func encodeAudio(group *processGroup, hasReducedAudio bool, commands <-chan *com
 		}
 		if format != nil {
 			current.finish()
-			if current, err = startAudioEncoder(group, format, hasReducedAudio, next.Audio.Position, handleResult); err != nil {
+			if current, err = startAudioEncoder(group, format, next.Audio.Position, handleResult); err != nil {
 				return err
 			}
 		}
@@ -46,12 +45,8 @@ func encodeAudio(group *processGroup, hasReducedAudio bool, commands <-chan *com
 	return nil
 }
 
-func startAudioEncoder(group *processGroup, format *audioFormat, hasReducedAudio bool, position int64, handleResult func(*result)) (*audioEncoder, error) {
-	outputCount := 1
-	if hasReducedAudio {
-		outputCount++
-	}
-	started, err := group.startProcess("audio encoder", buildAudioArguments(hasReducedAudio), outputCount, baseMemorySize)
+func startAudioEncoder(group *processGroup, format *audioFormat, position int64, handleResult func(*result)) (*audioEncoder, error) {
+	started, err := group.startProcess("audio encoder", buildAudioArguments(), 1, baseMemorySize)
 	if err != nil {
 		return nil, err
 	}
@@ -59,29 +54,16 @@ func startAudioEncoder(group *processGroup, format *audioFormat, hasReducedAudio
 	e.outputPosition.Store(position)
 	group.tasks.Go(func() {
 		defer close(e.isCollected)
-		e.collectResults(handleResult)
+		readTags(e.outputs[0], func(received packet) {
+			kind := resultAudioConfig
+			if !received.isConfiguration {
+				kind = resultAudio
+				e.outputPosition.Store(received.time)
+			}
+			handleResult(&result{Kind: kind, Index: received.time, payloads: [][]byte{received.data}})
+		})
 	})
 	return e, e.write(buildStreamHeader(buildAudioTrack(format)))
-}
-
-// collectResults joins the outputs, which have a packet for each time.
-func (e *audioEncoder) collectResults(handleResult func(*result)) {
-	readReduced := func() (packet, bool) { return packet{}, false }
-	if len(e.outputs) > 1 {
-		var stop func()
-		readReduced, stop = iter.Pull(listTags(e.outputs[1]))
-		defer stop()
-	}
-	for received := range listTags(e.outputs[0]) {
-		output := &result{Kind: resultAudioConfig, Index: received.time, payloads: [][]byte{received.data}}
-		if reduced, isFound := readReduced(); !received.isConfiguration {
-			output.Kind = resultAudio
-			if e.outputPosition.Store(received.time); isFound && reduced.time == received.time {
-				output.payloads = append(output.payloads, reduced.data)
-			}
-		}
-		handleResult(output)
-	}
 }
 
 // isStalled takes the position of each input, and reports whether the output has been overdue for progressTimeout.

@@ -67,7 +67,7 @@ const (
 	// resultSkipped reports that the frame waited too long, and resultOmitted that the encoder gave no usable output for it.
 	resultSkipped
 	resultOmitted
-	// resultAudio has an AAC frame and perhaps its reduced form, resultAudioConfig the configuration of the next ones, and resultThumbnail a JPEG image.
+	// resultAudio has an AAC frame, resultAudioConfig the configuration of the next ones, and resultThumbnail a JPEG image.
 	resultAudio
 	resultAudioConfig
 	resultThumbnail

@@ -65,12 +65,12 @@ func startEncoder(group *processGroup, work *job, selected encoding, handleResul
 		readers[index].packets = packets
 		group.tasks.Go(func() {
 			defer close(packets)
-			for received := range listTags(e.outputs[firstRungOutput+index]) {
+			readTags(e.outputs[firstRungOutput+index], func(received packet) {
 				select {
 				case packets <- received:
 				case <-e.isCollected:
 				}
-			}
+			})
 		})
 	}
 	group.tasks.Go(func() { e.collectResults(readers, handleResult) })
@@ -140,7 +140,7 @@ func (e *encoder) collectResults(readers []rungReader, handleResult func(*result
 				return
 			} else if !hasTracks {
 				encoded.Tracks[index] = remaining[0].track
-				encoded.Tracks[index].Rung = media.Rung{Bitrate: output.VideoBitrate + output.AudioBitrate, IsTranscoded: true}
+				encoded.Tracks[index].Rung = media.Rung{Bitrate: output.VideoBitrate + audioBitrate, IsTranscoded: true}
 			}
 			encoded.payloads[index], remaining = data, remaining[1:]
 			isUsable = isUsable && data != nil && (!needsKeyframe || bitstream.InspectFrame(media.VideoH264, data).IsRandomAccess)

@@ -14,10 +14,10 @@ func FuzzReadPipe(f *testing.F) {
 	f.Add("--ffmpeg\r\nContent-type: image/jpeg\r\n\r\nimage\r\n--ffmpeg\r\n")
 	f.Fuzz(func(t *testing.T, output string) {
 		tagSize, imageSize := 0, 0
-		for received := range listTags(strings.NewReader(output)) {
+		readTags(strings.NewReader(output), func(received packet) {
 			require.NotEmpty(t, received.data)
 			tagSize += len(received.data)
-		}
+		})
 		readThumbnails(strings.NewReader(output), func(image []byte) { imageSize += len(image) })
 		require.LessOrEqual(t, max(tagSize, imageSize), len(output))
 	})

@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	// Every rung has audio of audioBitrate, except a lowest one of up to maxReducedBitrate.
-	audioBitrate, reducedAudioBitrate = 48_000, 24_000
-	maxReducedBitrate                 = 150_000
+	// audioBitrate is that of the one audio track, which every rung carries. Less makes speech unclear.
+	audioBitrate = 48_000
 	// minSizeRatio is how much larger than the highest fitting rung a source must be to get a rung of its own size.
 	minSizeRatio = 1.1
 	// maxAspectRatio is above that of any phone. A wider picture gets the long side of a rung of that shape.
@@ -37,7 +36,7 @@ func (s pictureSize) megapixels() float64 { return float64(s.Width) * float64(s.
 // rung is one video output of ffmpeg.
 type rung struct {
 	pictureSize
-	VideoBitrate, AudioBitrate int
+	VideoBitrate int
 }
 
 // fitLadder returns the rungs for a source, in ascending order. None is larger than the source, and all have its shape.
@@ -53,14 +52,9 @@ func fitLadder(targets []media.RungTarget, source pictureSize) (rungs []rung) {
 		}
 		// The bitrate of a given quality grows with the pixel count to the power of 0.75.
 		share := math.Pow(float64(shortSide)/float64(target.ShortSide), 1.5)
-		ownAudioBitrate := audioBitrate
-		if len(rungs) == 0 && target.Bitrate <= maxReducedBitrate {
-			ownAudioBitrate = reducedAudioBitrate
-		}
 		rungs = append(rungs, rung{
 			pictureSize:  pictureSize{scaleSide(source.Width), scaleSide(source.Height)},
-			VideoBitrate: int(share * float64(target.Bitrate-ownAudioBitrate)),
-			AudioBitrate: ownAudioBitrate,
+			VideoBitrate: int(share * float64(target.Bitrate-audioBitrate)),
 		})
 		previousSide = shortSide
 	}

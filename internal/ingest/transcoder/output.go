@@ -107,11 +107,8 @@ func (t *Transcoder) resolveResult(received *result, now time.Time) []Output {
 		// The next pipeline encodes the last audio again, which this one would pad with silence.
 		if t.run.needsNextJob {
 			return nil
-		} else if decodeTime, isNew := t.audio.resolveOutput(received.Index); isNew && len(received.payloads) > 0 {
-			frames := []media.Frame{{Track: media.AudioTrack, DecodeTime: decodeTime, Data: slices.Clone(received.payloads[0])}}
-			if reduced := slices.Concat(received.payloads[1:]...); len(reduced) > 0 && len(reduced) <= len(frames[0].Data) {
-				frames[0].ReducedData = reduced
-			}
+		} else if decodeTime, isNew := t.audio.resolveOutput(received.Index); isNew {
+			frames := []media.Frame{{Track: media.AudioTrack, DecodeTime: decodeTime, Data: slices.Concat(received.payloads...)}}
 			t.pendingAudio = append(t.pendingAudio[max(len(t.pendingAudio)-maxAudioFrameCount, 0):], Output{Format: media.Format{AudioConfig: t.audioConfig}, Frames: frames})
 		}
 		return t.releaseAudio()

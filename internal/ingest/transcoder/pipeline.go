@@ -78,7 +78,7 @@ func (p *pipeline) execute(commands <-chan *command) (err error) {
 	p.group.tasks.Go(func() { p.decoder.writePictures(pictures) })
 	var tracks sync.WaitGroup
 	for _, encodeTrack := range []func() error{func() error { return p.encodeVideo(video) }, func() error {
-		return encodeAudio(&p.group, p.job.Rungs[0].AudioBitrate < audioBitrate, audio, p.handleResult)
+		return encodeAudio(&p.group, audio, p.handleResult)
 	}} {
 		tracks.Go(func() {
 			if err := encodeTrack(); err != nil {

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"encoding/binary"
 	"io"
-	"iter"
 	"mime/multipart"
 
 	"vaselka/internal/media"
@@ -17,12 +16,8 @@ type packet struct {
 	data            []byte
 }
 
-// listTags returns the packets of an output of ffmpeg, until reading fails.
-func listTags(output io.Reader) iter.Seq[packet] {
-	return func(yield func(packet) bool) { readTags(output, yield) }
-}
-
-func readTags(output io.Reader, yield func(packet) bool) {
+// readTags calls handle for each packet of an output of ffmpeg, until reading fails.
+func readTags(output io.Reader, handle func(packet)) {
 	const fileHeaderSize, tagHeaderSize, tagTrailerSize = 13, 11, 4
 	const configurationType, frameType = 0, 1
 	// payloadOffsets is keyed by the tag types of audio and video.
@@ -40,9 +35,7 @@ func readTags(output io.Reader, yield func(packet) bool) {
 		}
 		if offset, isMedia := payloadOffsets[header[0]]; isMedia && size > offset && body[1] <= frameType {
 			timestamp := int64(header[7])<<24 | int64(binary.BigEndian.Uint32(header[4:])>>8)
-			if !yield(packet{time: timestamp, isConfiguration: body[1] == configurationType, data: body[offset:size]}) {
-				return
-			}
+			handle(packet{time: timestamp, isConfiguration: body[1] == configurationType, data: body[offset:size]})
 		}
 	}
 }

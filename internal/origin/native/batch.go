@@ -43,13 +43,10 @@ func (b *Batch) marshal() [][]byte {
 	})
 	encoder.Count(len(b.Frames))
 	slices := append(make([][]byte, 0, 2+2*len(b.Frames)), encoder.Buffer)
-	var lossIndexes, reducedIndexes []int
+	var lossIndexes []int
 	for index := range b.Frames {
 		if b.Frames[index].FollowsLoss {
 			lossIndexes = append(lossIndexes, index)
-		}
-		if b.Frames[index].ReducedData != nil {
-			reducedIndexes = append(reducedIndexes, index)
 		}
 		start := len(encoder.Buffer)
 		encodeFrameHeader(&encoder, &b.Frames[index])
@@ -60,12 +57,6 @@ func (b *Batch) marshal() [][]byte {
 	encoder.Bool(b.SourceDelay.IsMeasured)
 	// The indexes of the frames that follow a loss come last, where an origin that lacks the field ignores them.
 	codec.EncodeList(&encoder, lossIndexes, (*codec.Encoder).Count)
-	if reducedIndexes != nil {
-		codec.EncodeList(&encoder, reducedIndexes, func(encoder *codec.Encoder, index int) {
-			encoder.Count(index)
-			encoder.Bytes(b.Frames[index].ReducedData)
-		})
-	}
 	return append(slices, encoder.Buffer[start:])
 }
 
@@ -116,12 +107,6 @@ func unmarshalBatch(body []byte, format *media.Format) (Batch, error) {
 	if decoder.HasMore() && len(batch.Frames) > 0 {
 		for range decoder.Length() {
 			batch.Frames[decoder.Count(len(batch.Frames)-1)].FollowsLoss = true
-		}
-	}
-	if decoder.HasMore() && len(batch.Frames) > 0 {
-		for range decoder.Length() {
-			frame := &batch.Frames[decoder.Count(len(batch.Frames)-1)]
-			frame.ReducedData = append([]byte(nil), decoder.Bytes()...)
 		}
 	}
 	if err := decoder.Err(); err != nil {

@@ -67,17 +67,3 @@ func (s *session) appendSilence(frames []media.Frame, endTime int64) []media.Fra
 	}
 	return frames
 }
-
-// reduceAudio returns the audio of the first video track.
-func reduceAudio(frames []media.Frame) []media.Frame {
-	if !slices.ContainsFunc(frames, func(frame media.Frame) bool { return frame.ReducedData != nil }) {
-		return frames
-	}
-	frames = slices.Clone(frames)
-	for index := range frames {
-		if frame := &frames[index]; frame.ReducedData != nil {
-			frame.Data = frame.ReducedData
-		}
-	}
-	return frames
-}

@@ -116,9 +116,6 @@ func (p *Packager) buildPayload(header media.Header, timeOffset int64, cut cut) 
 		}
 		if frames := video[rendition.trackIndex]; len(frames) > 0 {
 			fragment := fmp4.Fragment{SequenceNumber: fmp4.CalculateSequenceNumber(header.Position), TimeOffset: timeOffset, Video: frames, Audio: audio}
-			if rendition.trackIndex == 0 {
-				fragment.Audio = reduceAudio(audio)
-			}
 			p.payloadSlices, record.Parts[index].Size = fragment.AppendSlices(p.payloadSlices)
 			record.Parts[index].IsIndependent = frames[0].IsKeyframe
 			s.measurePart(index, &fragment)
