@@ -14,7 +14,7 @@ were in the Go scheduler and the kernel's wake-ups. A record crossed about 20 go
 | Every task was queued for the log's goroutine | A goroutine that finds the loop idle runs its task. Under load, the queue returns, and up to 64 tasks share their writes. |
 | Every send woke the connection's writer | `Flush` encrypts and writes on the caller's goroutine. What the kernel does not take is kept, and only then does the writer run. |
 | Ten rounds of probes per channel and second | One probe per pair of origins and 100 ms shows that they run. A channel's own round renews its lease every 400 ms. |
-| A heartbeat to the encoder every 50 ms | The acknowledgements, and heartbeats only once one is overdue |
+| A heartbeat to the encoder every 50 ms | The acknowledgements, and one heartbeat per part while the channel is watched |
 | A write per frame from the encoder | An acknowledgement says which frames cannot complete the next part. Adapters, and encoders of unwatched channels, send those with the part's last frame. |
 | A replication and a sync per record | Records without viewers wait for the next tick, and share them. |
 | The writer kept 23 s of payloads in memory | It keeps five segments, as an edge does. Older ones come from the stores. |
@@ -57,7 +57,10 @@ On an idle machine with eight cores for the servers, the third row alternated wi
 
 ## Trade-offs
 
-- **A pause is noticed 430 ms after the last acknowledgement**, instead of 300 to 450 ms. The worst case is no longer, and the mean is 55 ms longer. A pause of 230 ms can now cost a reconnection, where 250 ms were needed.
+- **Fewer heartbeats delay the notice of a pause.** At first every encoder waited for 430 ms after an acknowledgement, which is within the earlier worst case of 450 ms. In 15 pauses of a writer, side by side,
+  encoders then returned after a median of about 430 ms instead of 305, and parts were up to 746 ms apart instead of 646. Only unwatched channels keep that rule. A watched one gets one heartbeat per part:
+  in a second pair of runs, about 365 ms against 325, and 658 ms against 682. The watched figures above predate that heartbeat.
+  A pause of 215 ms can now cost a reconnection, where 250 ms were needed.
 - **A lease is up to 400 ms old** on an unwatched channel, so it outlasts the loss of etcd and a store by that much less.
 - **Held frames leave in a burst.** On a tight uplink that would delay a part by most of its duration, so the encoder of a watched channel holds them only after a commit within 5 ms.
 - **A late viewer's payload comes from a disk.** If the writer's disk hangs, it waits 500 ms for another store.

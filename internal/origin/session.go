@@ -257,9 +257,8 @@ func (b *broadcast) acknowledgeRecord(header *media.Header, progress packager.Pr
 			StartTime: progress.StartTime,
 			EndTime:   progress.EndTime,
 		}
-		if len(b.uncommitted) == 0 {
-			// An adapter's link is within the cluster.
-			acknowledgement.HoldDuration, acknowledgement.IsUrgent = b.packager.PredictPartDuration(), !conn.Hello.HasDates && b.writer.IsUrgent()
+		if acknowledgement.IsUrgent = b.writer.IsUrgent(); len(b.uncommitted) == 0 {
+			acknowledgement.HoldDuration = b.packager.PredictPartDuration()
 		}
 		conn.Acknowledge(acknowledgement)
 	}

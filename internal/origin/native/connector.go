@@ -342,7 +342,7 @@ func (c *connector) handleMessage(conn *wire.Conn, message wire.Message) error {
 			c.publisher.handleAcknowledgement(acknowledgement)
 			c.retry.recordAcknowledgement(conn.TakeLongestSilence())
 			conn.SetSilenceTimeout(c.retry.getTimeout())
-			conn.ExtendNextSilence(acknowledgedSilenceExtension)
+			conn.ExtendNextSilence(acknowledgement.getSilenceExtension())
 		}
 		return err
 	case typeNotice:

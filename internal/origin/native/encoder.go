@@ -121,14 +121,11 @@ func (c *EncoderConn) Accept(acceptance Acceptance) {
 
 // Acknowledge reports a committed record.
 func (c *EncoderConn) Acknowledge(acknowledgement Acknowledgement) {
-	_ = c.writeAcknowledgement(acknowledgement.marshal())
-}
-
-func (c *EncoderConn) writeAcknowledgement(body []byte) error {
+	var extension time.Duration
 	if c.Hello.awaitsAcknowledgements {
-		return c.conn.WriteBeforeSilence(acknowledgedHeartbeatExtension, typeAcknowledgement, body)
+		extension = acknowledgement.getHeartbeatExtension()
 	}
-	return c.conn.WriteBeforeSilence(0, typeAcknowledgement, body)
+	_ = c.conn.WriteBeforeSilence(extension, typeAcknowledgement, acknowledgement.marshal())
 }
 
 // ConfirmFinish answers a request to finish, and closes the connection.
@@ -180,8 +177,13 @@ func (c *EncoderConn) copyMessages(ctx context.Context, peerAddress, service str
 		case typeNotice:
 			return c.forwardNotice(writer, message.Body)
 		case typeAcknowledgement:
-			writer.ExtendNextSilence(acknowledgedSilenceExtension)
-			return c.writeAcknowledgement(message.Body)
+			acknowledgement, err := unmarshalAcknowledgement(message.Body)
+			if err != nil {
+				return err
+			}
+			writer.ExtendNextSilence(acknowledgement.getSilenceExtension())
+			c.Acknowledge(acknowledgement)
+			return c.conn.Err()
 		}
 		return c.conn.Send(message.Type, message.Body)
 	})

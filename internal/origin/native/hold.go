@@ -29,9 +29,9 @@ type frameHold struct {
 	fastCommitTime time.Time
 }
 
-// start takes the time at which the acknowledged part's last batch was written, or zero.
-func (h *frameHold) start(acknowledgement *Acknowledgement, writeTime, now time.Time) {
-	if now.Sub(writeTime) < maxFastCommitDelay {
+// start takes the time at which the acknowledged part's last batch was written, or zero. An adapter's link is within the cluster.
+func (h *frameHold) start(acknowledgement *Acknowledgement, writeTime, now time.Time, isAdapter bool) {
+	if isAdapter || now.Sub(writeTime) < maxFastCommitDelay {
 		h.fastCommitTime = now
 	}
 	if h.startTime, h.endTime = acknowledgement.EndTime, acknowledgement.EndTime; !acknowledgement.IsUrgent || now.Sub(h.fastCommitTime) < fastLinkDuration {

@@ -42,10 +42,6 @@ const (
 	// writerHeartbeatInterval lets an encoder detect a paused or partitioned writer within minSilenceTimeout.
 	writerHeartbeatInterval = 50 * time.Millisecond
 	minSilenceTimeout       = 300 * time.Millisecond
-	// Acknowledgements take the place of heartbeats. After one, the next heartbeat waits until the next acknowledgement is overdue, and
-	// the encoder waits for 430 ms. With heartbeats throughout, it would notice a pause up to 450 ms after the acknowledgement.
-	acknowledgedHeartbeatExtension = media.PartTarget + 10*time.Millisecond - writerHeartbeatInterval
-	acknowledgedSilenceExtension   = 130 * time.Millisecond
 	// An origin closes a silent encoder's connection only to release it, so this need not be short.
 	encoderSilenceTimeout = 3 * time.Second
 
@@ -88,7 +84,7 @@ type Hello struct {
 	silenceTimeout time.Duration
 	// acceptsNotices reports that the encoder knows typeNotice and ReasonSuspended.
 	acceptsNotices bool
-	// awaitsAcknowledgements reports that the encoder applies acknowledgedSilenceExtension.
+	// awaitsAcknowledgements reports that the encoder applies Acknowledgement.getSilenceExtension.
 	awaitsAcknowledgements bool
 }
 
@@ -123,8 +119,26 @@ type Acknowledgement struct {
 	EndTime   int64
 	// HoldDuration, unless it is 0, is that of the next part in ticks. The encoder may hold the frames that cannot complete it.
 	HoldDuration int64
-	// IsUrgent limits that to an encoder whose link carries a whole part in a few milliseconds.
+	// IsUrgent reports that viewers wait for the parts. Only an encoder whose link carries a whole part in a few milliseconds may then hold frames.
 	IsUrgent bool
+}
+
+// Acknowledgements take the place of heartbeats. After one, the next heartbeat follows 210 ms later, when the next acknowledgement is
+// overdue, and the encoder waits for 430 ms. While viewers wait, those times are 155 and 370 ms, so that a pause is noticed as soon as
+// with heartbeats throughout. See journal/channel-cost.md.
+
+func (a *Acknowledgement) getHeartbeatExtension() time.Duration {
+	if a.IsUrgent {
+		return media.PartTarget + 5*time.Millisecond - 2*writerHeartbeatInterval
+	}
+	return media.PartTarget + 10*time.Millisecond - writerHeartbeatInterval
+}
+
+func (a *Acknowledgement) getSilenceExtension() time.Duration {
+	if a.IsUrgent {
+		return 70 * time.Millisecond
+	}
+	return 130 * time.Millisecond
 }
 
 func (h *Hello) marshal() []byte {

@@ -321,7 +321,7 @@ func (p *Publisher) handleAcknowledgement(acknowledgement Acknowledgement) {
 	if p.identity.ContinuesBroadcast = true; acknowledgement.EndTime > acknowledgement.StartTime {
 		p.identity.CommittedSequence, p.statistics.PartCommitTime = acknowledgement.Position.Sequence, time.Now()
 	}
-	p.hold.start(&acknowledgement, p.backlog.findWriteTime(acknowledgement.NextEntry), time.Now())
+	p.hold.start(&acknowledgement, p.backlog.findWriteTime(acknowledgement.NextEntry), time.Now(), p.config.HasDates)
 	p.backlog.release(acknowledgement.NextEntry)
 	p.mutex.Unlock()
 	if p.config.OnAcknowledgement != nil {
