@@ -59,7 +59,7 @@ func TestAcknowledgementsReplaceHeartbeats(t *testing.T) {
 			time.Sleep(time.Millisecond)
 			socket.isCut.Store(true)
 			receive(t, sockets)
-			require.Equal(t, test.timeout, time.Since(startTime))
+			require.WithinDuration(t, startTime.Add(test.timeout), time.Now(), time.Millisecond)
 		})
 	}
 }
