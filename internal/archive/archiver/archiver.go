@@ -104,17 +104,18 @@ func (a *Archiver) Run(ctx context.Context) {
 	}
 	a.loaded = nil
 	a.tasks.Go(func() { (&janitor{Archiver: a, applied: map[uint64]archive.Channel{}}).run(ctx) })
-	assignments, stops := new(assigner), map[string]context.CancelFunc{}
+	assignments, stops := new(assigner), map[string]context.CancelCauseFunc{}
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, pollInterval) {
 		assignments.setNodes(a.Self, a.Directory.ListNodes(topology.RoleArchiver))
 		isAssigned, isStandby := map[string]bool{}, map[uint64]bool{}
 		for _, broadcast := range a.ListBroadcasts() {
 			name, channelID := broadcast.ChannelName, a.FindChannel(broadcast.ChannelName).ID
-			if channelID == 0 { // The recorder of a deleted channel continues to the broadcast's end.
-				isAssigned[name] = true
-			} else if assigned := assignments.assign(channelID, broadcast.Region); assigned != unassigned {
+			if isAssigned[name] = channelID == 0; isAssigned[name] {
+				continue // The recorder of a deleted channel continues to the broadcast's end.
+			}
+			if assigned := assignments.assign(channelID, broadcast.Region); assigned != unassigned {
 				if isAssigned[name], isStandby[channelID] = true, assigned == standby; stops[name] == nil {
-					recorderContext, stop := context.WithCancel(ctx)
+					recorderContext, stop := context.WithCancelCause(ctx)
 					stops[name] = stop
 					a.tasks.Go(func() { a.recordChannel(recorderContext, name) })
 				}
@@ -122,10 +123,13 @@ func (a *Archiver) Run(ctx context.Context) {
 		}
 		a.isStandby.Store(&isStandby)
 		for name, stop := range stops {
-			if !isAssigned[name] {
-				stop()
-				delete(stops, name)
+			if isKept, isListed := isAssigned[name]; isKept {
+				continue
+			} else if !isListed {
+				stop(errBroadcastGone)
 			}
+			stop(nil)
+			delete(stops, name)
 		}
 		a.metrics.channelCount.Set(float64(len(stops)))
 	}

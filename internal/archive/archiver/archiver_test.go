@@ -257,13 +257,13 @@ func TestChangedRetentionAppliesAndOutlastsTheChannel(t *testing.T) {
 func TestBroadcastThatVanishesIsMarkedAsInterrupted(t *testing.T) {
 	runCluster(t, 2, func(c *testCluster) {
 		c.startNodes(c.nodes...)
-		c.broadcastFor(10 * time.Second)
+		c.broadcastFor(10*time.Second + 2*media.PartTarget)
 		time.Sleep(5 * time.Minute)
 		require.False(t, c.readRecording().IsEnded, "a stalled broadcast is still open")
 		c.update(func() { c.isAbsent = true })
 		time.Sleep(70 * time.Second)
 		require.Equal(t, archive.EndInterrupted, c.readRecording().EndReason)
-		require.EqualValues(t, 10, c.readRecording().GetEndNumber())
+		require.Equal(t, 10*time.Second+2*media.PartTarget, c.readRecording().SumUsage().Duration, "the unfinished segment was listed too")
 	})
 }
 

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,9 @@ const (
 	resumeTimeout = time.Second
 	pollInterval  = 500 * time.Millisecond
 )
+
+// errBroadcastGone ends a recorder whose unfinished segment will get no further part.
+var errBroadcastGone = errors.New("the channel has no writer")
 
 // recorder moves the segments of one channel name from the fan-out tree to the spool.
 type recorder struct {
@@ -42,7 +46,7 @@ type recorder struct {
 // recordChannel runs until ctx ends.
 func (a *Archiver) recordChannel(ctx context.Context, name string) {
 	r := &recorder{Archiver: a, name: name, wake: make(chan struct{}, 1), assembler: newAssembler()}
-	defer a.Watch(name, r.handleView)()
+	stopWatching := a.Watch(name, r.handleView)
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -51,6 +55,10 @@ func (a *Archiver) recordChannel(ctx context.Context, name string) {
 		case <-r.wake:
 		case <-ticker.C:
 		}
+		r.takeSegments(ctx)
+	}
+	if stopWatching(); errors.Is(context.Cause(ctx), errBroadcastGone) {
+		r.handleView(fanout.View{})
 		r.takeSegments(ctx)
 	}
 	r.flushChunk(ctx)
@@ -92,7 +100,7 @@ func (r *recorder) takeSegments(ctx context.Context) {
 	current, now := r.FindChannel(r.name), time.Now()
 	r.mutex.Lock()
 	view := r.view
-	if current.ID == view.ChannelID {
+	if current.ID != 0 && current.ID == view.ChannelID {
 		r.channel = current
 	}
 	taken, requests := r.assembler.take(now, func(channelID uint64, ladder media.Ladder) media.RungSet {
