@@ -40,6 +40,17 @@ rung share one extent. Rungs that an operator names are encoded.
 ## Measurements
 
 `BenchmarkArchivers`: 20 channels of 10.2 Mbit/s into SeaweedFS, on three shared cores. Figures are per channel, for both archivers together.
+Each build ran three times, in turn with the others.
+
+| Build | Cores | MiB | Requests/s |
+|---|---|---|---|
+| Both archivers spool everything | 0.0087, 0.0093, 0.0098 | 11.6, 11.7, 11.8 | 0.84 to 0.87 |
+| Each broadcast cuts its chunks at its own offset | 0.0084, 0.0085, 0.0129 | 11.6, 11.9, 12.0 | 0.84 to 0.85 |
+| And the primary uploads from memory, and spools only after 1 s | 0.0071, 0.0073, 0.0075 | 9.9, 10.0, 10.0 | 0.82 to 0.87 |
+
+The offset was expected to save memory, because media times follow the wall clock and all channels uploaded in the same second. Two earlier runs without it, beside a fault
+scenario, had peaked at 14.1 and 15.4 MiB, but these runs show no gain. It stays because it spreads the store's requests. Uploading from memory saves a fifth of the CPU time and half
+of the disk writes: in the first profile, writing the spool was 28% of an archiver, reading it back 6%, receiving 30%, and sending 10%. What remains is two decryptions, one file and one upload of each byte.
 
 
 ## What failed
