@@ -38,4 +38,18 @@ where 550 fit, and lowered its ceilings a second late. Small batches, which help
 
 **Cost.** When the load triples in a second, the first viewers lose more frames for 3 s than before, because no loss warns their players.
 
-**Not solved.** A bottleneck beyond the machine is still detected from losses, with late answers. The rule for `fq` is reasoned: the test kernel lacks it, and no physical interface was tried.
+The rule for `fq` is reasoned: the test kernel lacks it, and no physical interface was tried.
+
+## A bottleneck beyond the machine
+
+The same `tbf` on an `ifb` device behind the interface stands for one. It is still detected from losses, **with late answers**. After a verdict the edge paced at 0.99 times the measured
+rate, or above it near capacity, so the bottleneck's queue stayed full for 5 to 8 s. One run each:
+
+| Pacing after a verdict | Late answers, queue of 50 ms | Of 200 ms |
+|---|--:|--:|
+| 0.99 of the rate | 723 | 1,405 |
+| 0.9, until the probe reaches the rate | 371 | 44 |
+| 0.9, for about a second | 566 | 267 |
+| **0.92, until the probe reaches the rate** (chosen) | 556 | 47 |
+
+At 0.9 the simulation of a cut in bandwidth delivered under 99% of the media.

@@ -26,6 +26,8 @@ const (
 	minProbeSpeed, maxProbeSpeed = 0.05, 0.4
 	// pacingGain lets bursts probe the link before the ceilings do.
 	pacingGain = 1.1
+	// drainGain applies instead below the measured rate, so that the bottleneck's queue empties.
+	drainGain = 1.02
 
 	// The machine's own interface is the bottleneck if output waits for it for saturatedWaitShare of the time. Waits of
 	// under minWaitShare say nothing about its rate.
@@ -150,10 +152,14 @@ func (e *linkEstimator) calculateRates(minBitrate float64) linkRates {
 	} else if e.output.waitShare >= minWaitShare {
 		admission = max(e.measuredBitrate, e.output.sentBitrate)
 	}
+	// Losses that a lower rate does not cure must not throttle the edge to a standstill.
+	pacing := pacingGain * max(probed, minBitrate)
+	if e.probeProgress < 0 {
+		pacing = max(drainGain*probed, (1-2*probeMargin)*minBitrate)
+	}
 	return linkRates{
 		ceilings:  min(probed, limit),
 		admission: min(admission, limit),
-		// Losses that a lower rate does not cure must not throttle the edge to a standstill.
-		pacing: min(pacingGain*max(probed, minBitrate), e.configuredBitrate),
+		pacing:    min(pacing, e.configuredBitrate),
 	}
 }
