@@ -44,6 +44,7 @@ lost a point a second by refusing new viewers at 85% of the lowest rung's capaci
 
 With all changes, edges slowed twofold and 3,000 viewers at 2,000 to 2,700 kbit/s lost 2.2, 2.5 and 6.3 points to a paused zone in three valid runs, and kept 50, 36 and 36% of their bitrate.
 In the last of them one edge got three quarters of the lost viewers. Ceilings undershot, because a worker that is behind writes less efficiently, so the estimate now moves slowly through that too.
+One valid run after that change lost 1.3 points and kept 52%. A killed zone cost 0.3 points and left 46%, in a run whose load generator was late.
 
 ## Who gives up bitrate
 
