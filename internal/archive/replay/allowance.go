@@ -7,70 +7,42 @@ import (
 )
 
 const (
-	// reservedTimeShare of the time between two ticks is never given to recordings.
+	// reservedTimeShare of a worker's time and reservedLinkShare of its link stay free for live viewers. Recordings therefore
+	// stop before an edge lowers a live viewer's bitrate, which it does at 80% and 90%.
 	reservedTimeShare = 0.3
+	reservedLinkShare = 0.1
 	// byteCost is the time that a byte is taken to cost, with its read from the archive. A part from memory costs about half of it.
 	byteCost = time.Nanosecond
-	// requestCost is the time that a request costs besides its body.
-	requestCost = 32 * time.Microsecond
-	// maxTimeBalance bounds the spare time that recordings can use at once, behind which live responses may queue. It bounds the debt of
-	// a busy time too, so that recordings use the pauses between the bursts of a large channel.
-	maxTimeBalance = 4 * time.Millisecond
-	// expectedSize stands for the size of a response until that is known.
-	expectedSize = 128 << 10
+	// requestCost is the cost of a request besides its body, in bytes.
+	requestCost = 32 << 10
+	// maxBurstDuration bounds the spare time, or time on the link, that recordings can use at once. Live responses may queue behind that.
+	maxBurstDuration = 4 * time.Millisecond
+	maxLinkBurst     = 50 * time.Millisecond
 	// unknownSpareShare is assumed for a server that does not measure its spare time.
 	unknownSpareShare = 0.5
-
-	// Recordings fill the link up to maxLinkShare, which is below the 90% at which an edge lowers live viewers' bitrates. That share holds on
-	// average over maxLinkDebt, which spans a keyframe's burst. Live responses may queue behind maxLinkBalance of the link's time.
-	maxLinkShare   = 0.85
-	maxLinkDebt    = 300 * time.Millisecond
-	maxLinkBalance = 20 * time.Millisecond
 )
 
-// allowance decides how many bytes of recordings a worker can afford. It has no clock.
+// allowance counts the bytes of recordings that a worker can afford. It has no clock.
 type allowance struct {
-	// time is the spare time that is left. It pays for a response in advance, and again when the worker spends it, which allows for
-	// the work on other goroutines.
-	time time.Duration
-	// linkSize is the bytes that the link has left. It pays for all output once that is sent.
-	linkSize float64
-	// startedCount and unsentSize cover the loads and the responses since the last update, whose cost that has not measured. An older
-	// load waits for the archive, and must not hold up the others.
-	startedCount, unsentSize int
-	updatedAt                time.Time
-	usage                    httpserver.Usage
+	// size is negative after a response that was larger than it.
+	size      float64
+	updatedAt time.Time
+	usage     httpserver.Usage
 }
 
-// update adds what was left of the worker's time and of its link since the previous update.
+// update adds what was left of the worker's time and of its link since the previous update, whichever is less.
+// A time in which the reserve was in use counts against the allowance.
 func (a *allowance) update(now time.Time, usage httpserver.Usage, link httpserver.Link) {
-	elapsed := now.Sub(a.updatedAt)
-	spare := time.Duration(unknownSpareShare * float64(elapsed))
+	elapsed := float64(now.Sub(a.updatedAt))
+	spare := unknownSpareShare * elapsed
 	if usage.IsSpareDurationKnown {
-		spare = usage.SpareDuration - a.usage.SpareDuration
+		spare = float64(usage.SpareDuration - a.usage.SpareDuration)
 	}
-	a.time = min(max(a.time+spare-time.Duration(reservedTimeShare*float64(elapsed)), min(a.time, -maxTimeBalance)), maxTimeBalance)
-	const maxBitrate = 1e12 // It stands for an unknown rate.
-	byteRate := maxLinkShare * min(link.PacingBitrate, maxBitrate) / 8
-	a.linkSize += byteRate*elapsed.Seconds() - float64(usage.SentSize-a.usage.SentSize)
-	a.linkSize = min(max(a.linkSize, -byteRate*maxLinkDebt.Seconds()), byteRate*maxLinkBalance.Seconds())
-	if usage.IsOverloaded || link.IsCongested {
-		a.time = min(a.time, 0)
+	linkRate := link.PacingBitrate / 8 / float64(time.Second)
+	gain := min((spare-reservedTimeShare*elapsed)/float64(byteCost), (1-reservedLinkShare)*linkRate*elapsed-float64(usage.SentSize-a.usage.SentSize))
+	limit := min(float64(maxBurstDuration/byteCost), linkRate*float64(maxLinkBurst))
+	if a.size = min(max(a.size+gain, min(a.size, -limit)), limit); usage.IsOverloaded || link.IsCongested {
+		a.size = min(a.size, 0)
 	}
-	a.updatedAt, a.usage, a.startedCount, a.unsentSize = now, usage, 0, 0
-}
-
-// startLoad reports whether another load may start.
-func (a *allowance) startLoad() bool {
-	loadingSize := a.startedCount * expectedSize
-	if a.time <= time.Duration(loadingSize)*byteCost || a.linkSize <= float64(a.unsentSize+loadingSize) {
-		return false
-	}
-	a.time, a.startedCount = a.time-requestCost, a.startedCount+1
-	return true
-}
-
-// finishLoad replaces the estimate for a load by the size of its result.
-func (a *allowance) finishLoad(size int) {
-	a.time, a.startedCount, a.unsentSize = a.time-time.Duration(size)*byteCost, max(a.startedCount-1, 0), a.unsentSize+size
+	a.updatedAt, a.usage = now, usage
 }

@@ -20,6 +20,8 @@ const (
 	downloadTimeout  = time.Minute
 	// maxUnsentSize is the backlog of a clip above which its next chunk is not read.
 	maxUnsentSize = 256 << 10
+	// expectedSize is charged for a load until its size is known.
+	expectedSize = 128 << 10
 )
 
 var overloadedResponse = frontend.NewRetryLater(frontend.ReasonOverloaded, "live viewers leave this edge no capacity for recordings")
@@ -100,10 +102,11 @@ func (w *worker) resumeDownload(download *exchange) bool {
 }
 
 func (w *worker) startLoads() {
-	for len(w.queue) > 0 && w.loadCount < maxLoadCount && w.allowance.startLoad() {
+	for len(w.queue) > 0 && w.allowance.size > 0 && w.loadCount < maxLoadCount {
 		next := w.queue[0]
 		w.queue[0], w.queue = nil, w.queue[1:]
 		w.loadCount++
+		w.allowance.size -= requestCost + expectedSize
 		go w.runLoad(next)
 	}
 }
@@ -130,11 +133,7 @@ func (w *worker) runLoad(pending *exchange) {
 	}
 	w.server.Post(func() {
 		w.loadCount--
-		if result.readChunk == nil {
-			w.allowance.finishLoad(result.response.BodySize())
-		} else {
-			w.allowance.finishLoad(len(chunk))
-		}
+		w.allowance.size += expectedSize
 		if result.response == nil || w.sendHead(pending, result) {
 			w.sendChunk(pending, chunk, isLast)
 		}
@@ -151,6 +150,7 @@ func (w *worker) sendHead(pending *exchange, result reply) bool {
 	case result.response.Status() >= http.StatusBadRequest:
 		w.failExchange(pending, result.response)
 	case result.readChunk == nil:
+		w.allowance.size -= float64(result.response.BodySize())
 		w.service.countResponse(result.response)
 		pending.stream.Respond(result.response, httpserver.PriorityNormal)
 	case w.downloadCount >= maxDownloadCount:
@@ -166,6 +166,7 @@ func (w *worker) sendHead(pending *exchange, result reply) bool {
 }
 
 func (w *worker) sendChunk(download *exchange, chunk []byte, isLast bool) {
+	w.allowance.size -= float64(len(chunk))
 	w.service.sentSize.Add(float64(len(chunk)))
 	download.stream.Append(chunk, nil)
 	if isLast {
