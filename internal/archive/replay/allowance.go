@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// reservedTimeShare of a worker's time and reservedLinkShare of its link stay free for live viewers. Recordings therefore
-	// stop before an edge lowers a live viewer's bitrate, which it does at 80% and 90%.
+	// reservedTimeShare of a worker's time and reservedLinkShare of its link are never given to recordings. A response is paid in advance
+	// and again when its cost is measured, so recordings get about half of the rest (journal/replay.md).
 	reservedTimeShare = 0.3
 	reservedLinkShare = 0.1
 	// byteCost is the time that a byte is taken to cost, with its read from the archive. A part from memory costs about half of it.
@@ -31,7 +31,7 @@ type allowance struct {
 }
 
 // update adds what was left of the worker's time and of its link since the previous update, whichever is less.
-// A time in which the reserve was in use counts against the allowance.
+// The debt of a busy time is bounded, so recordings use the pauses between the bursts of a large channel.
 func (a *allowance) update(now time.Time, usage httpserver.Usage, link httpserver.Link) {
 	elapsed := float64(now.Sub(a.updatedAt))
 	spare := unknownSpareShare * elapsed
