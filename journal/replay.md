@@ -1,0 +1,65 @@
+# Serving recordings
+
+**Problem.** Rewind, replay, clips and thumbnails have to come from the archive's index, in stock players and in the watch page, for shows of 12 hours.
+They must cost live viewers nothing, and no memory may grow with a show.
+
+## What a player reads
+
+The media playlist of 12 hours has 43,200 segments and 1.3 MB. The browser player therefore reads a minute of the index at a time, as JSON, with the init sections and the
+cues in it. A seek is one request for that and one for a segment, of the highest rung that arrives within 0.25 s. At 3 Mbit/s and 60 ms it took 0.35 s at the median and 0.40 s at p95.
+Two round trips and 37 kB need 0.22 s. A seek appends behind the buffer instead of replacing the source, so the old picture stays meanwhile.
+
+Stock players get the whole playlist. Each line of this table was a failure of a real client.
+
+| First version | What happened | Now |
+|---|---|---|
+| The host's last absence is listed as gaps | hls.js and Shaka never reported the end | A gap is listed once media follows it |
+| `PLAYLIST-TYPE:EVENT` | Shaka 5 started at the live edge, reached the end of the list, and stayed there for good although the list grew. Its element kept the old duration. | No type while it grows. Shaka then takes the list for a sliding window, and skips 5 s if it starts at the beginning. |
+| `EXT-X-START:TIME-OFFSET=0` | Shaka ignores 0 | 0.001 |
+| Backup variants for ffmpeg | It loads all of them, and logs an error for the second host | One edge |
+
+ffmpeg keeps the first init section of a playlist. Its segments therefore carry their parameter sets from the first change on, under other names. All others get the bytes that were broadcast.
+
+A segment that was cut short can be replaced by a longer one from the other archiver. A checksum in each name would make the playlist incompressible, so a name has the
+duration instead, unless that is 1 s.
+
+## MP4
+
+A file with one sample table needs every fragment before its first byte, and memory for every sample. A fragmented one needs only the sizes, which the index has. It has
+a length, byte ranges and a `sidx` box before any media is read: 6 ms to the first byte of 60 s. At most 2,048 checkpoints serve as both that box and the map for ranges.
+
+The first version parsed each fragment and wrote it again. That gives the listed size only while the writer is unchanged, and it changed the same day. Fields are now patched in place.
+
+A change of the audio format is refused with its date. From their formats, neither alternative is right in ffmpeg, and they were not built: it ignores a fragment's sample description, and plays one of two tracks.
+
+## Thumbnails
+
+The archive has no pictures, so an edge decodes the exact frame with ffmpeg, in 0.18 s. The pure Go decoder `Eyevinn/hi264` reads only the first slice of a keyframe, by its source, and
+low-latency encoders send several. At niceness 19 a thumbnail on a busy core exceeded the timeout of 10 s, so it is 10. The seek bar asks for at most 64 dates and the deals', the same for all viewers.
+
+## After live work
+
+A request waits in its worker's queue before anything is read for it. Each tick adds to an allowance what the worker and its link had spare, less a reserve. Admission does not know about it.
+With 40% of 2,000 to 5,000 viewers rewinding in one instant, live deal reach fell by at most 0.13 points over 30 s, in nine pairs of runs.
+
+The allowance pays for a response in advance and again when it is measured, so recordings get half of what is free. On a full edge that means the lowest rungs. Commit c5099e7c counted each byte once, up to 85% of the link.
+With 200 viewers on two links of 300 Mbit/s, in one pair of runs each on a shared core:
+
+| | Rewinders' segments | Their stall ratio | 503s | Loss of live deal reach |
+|---|---|---|---|---|
+| Half of the free link | 63 kB | 14% | 83 | 0.12 points |
+| Up to 85% | 120 kB | 24% | 195 | 0.27 points |
+
+It was undone. Players took higher rungs that they could not keep while live viewers stepped up. A bitrate ceiling for replays is untried.
+
+## The page
+
+The replay's player, its controls and their styles are a module of 8.6 kB that loads at the first click, key or movement of the mouse. A swipe loads nothing, so a feed costs the archive no read.
+The page grew by 1.35 kB at first. Moving the controls into the module and shortening internal property names took 1.7 kB off it.
+
+`getCues` is empty during a replay, and `getPastCues` has no countdown. A flag on the usual cues would have let every existing shop page show an old price as an offer.
+
+Deals were up to a frame early or late while they followed `currentTime`. They now follow the presented frame, less the delay of B-frames, and are rendered after all frame callbacks. The test
+reads each frame's index from its pixels, and allows no difference.
+
+Chromium and Firefox hold the picture with a rate of 0 until the target has arrived. With that, and a seek before its first frame, WebKitGTK blocked the page. It now gets neither.
