@@ -19,3 +19,6 @@ large ones the hit ratio.
 
 A wrong first design let each report count for the current interval. When that grew from 4 to 30 s, the old leases ended before the new ones began, so the
 count fell and took the interval with it. A lease now promises the time of its successor.
+
+**Result.** 50 viewers who moved from one CDN to another and then to the edges counted as 47 to 51. In five windows of about 10 s, their viewer seconds were within
+0.3 to 2.0% of the truth. The archive integrates the count, so a broadcast's total lacks the count's lag at its end: at most 15 s of the last audience.

@@ -14,3 +14,26 @@ does none of that.
 Each row has a test in `player/pathway_test.go`, which fails without the rule.
 
 The edges behind one CDN answer on one connection, so the send times in `Server-Timing` now count from the Unix epoch, and not from the start of each process.
+
+## After a slow CDN
+
+The selector had taken the CDN's delay for congestion, and kept its limit on the new pathway. It now starts afresh there. In `scenarios/cdn/slow.yaml`, the mean bitrate
+from 10 to 30 s after the fault rose from 1,648 and 1,803 to 2,263 and 2,082 kbit/s.
+
+## A busy cache
+
+A cache answers the viewers who wait for one playlist in turn, and repeats the edge's send time. Its delay thus looked like a queue on the link, as
+[a late edge's](player-server-delay.md) once had. With 1,000 viewers, Varnish gave 35% less bitrate than direct delivery, and with 150 viewers 4% less.
+
+No header separates the two delays, so the player excuses some lag on a CDN. The first two columns are simulated with the rule forced on: the tuning half with
+`--client-jitter 100ms`, and `crowd.yaml` at a fiftieth of its size, whose deal reach varies by 0.2 points between similar players.
+The last is one run of 600 viewers, Varnish and the cluster on three cores, where direct delivery gave 2,942.
+
+| Excused lag | With jitter, kbit/s | Crowds: deal reach, switches a minute | Varnish, kbit/s |
+|---|--:|--:|--:|
+| None | 1,817 | 93.30%, 3.9 | 1,906 |
+| Up to 100 ms above the least of five playlists | 2,889 | 93.11% | 2,565 |
+| **Up to 100 ms, if the link was idle** | 2,977 | 93.05%, 4.5 | 2,693 |
+| Up to 150 ms | 3,020 | 92.89%, 5.2 | 2,820 |
+
+The last row also moved three times as many requests to the edges. A CDN's own send time, such as Fastly's `X-Timer`, would separate the delays, but no two vendors share one.

@@ -31,3 +31,11 @@ the other, each for its own 400 ms. A host's absence, with one gap a second, wou
 **Admission.** A response to a cache serves any number of viewers, so refusing one is the worst way to shed load. An authenticated connection is never refused.
 Its measured bytes and responses are subtracted from the capacity that direct viewers share. Above the target, the edge refuses the channels that no cache plays yet, and
 halves a bitrate ceiling each second, which removes the upper rungs from every cache at once.
+
+**nginx.** Its cache lock does not wake the waiting requests, which poll. With 1,000 viewers (`scenarios/cdn/nginx.yaml`), two runs each:
+
+| Setting | Hits | Deal reach | kbit/s |
+|---|--:|--:|--:|
+| **`proxy_cache_lock on`** | 98.9% | 94.1% | 1,690 to 1,700 |
+| With `proxy_cache_lock_timeout 250ms` | 68 to 70% | 94.0 to 94.1% | 1,410 to 1,430 |
+| No lock | 13 to 17% | 28 to 34% | 210 to 250 |
