@@ -27,9 +27,10 @@ type injectedBug struct {
 	fault     string
 	needsRoot bool
 	// duration is that of the scenario, if the default is too short.
-	duration time.Duration
-	promise  checker.Promise
-	rule     string
+	duration      time.Duration
+	archiverCount int
+	promise       checker.Promise
+	rule          string
 }
 
 type sourceEdit struct{ path, oldText, newText string }
@@ -91,6 +92,11 @@ var injectedBugs = []injectedBug{{
 	edits: []sourceEdit{{"internal/origin/packager/part.go", "slowest < cut.endTime-alignmentTolerance",
 		"slowest < cut.endTime-alignmentTolerance+choose[int64](BUG, 3*media.Timescale, 0)"}},
 	promise: checker.P5, rule: "median latency too high",
+}, {
+	name:  "record without a spool",
+	edits: []sourceEdit{{"internal/archive/archiver/spool.go", "<= s.limit\n", "<= s.limit && !BUG\n"}},
+	fault: "{action: fail_archive, duration: 7s}", duration: 40 * time.Second, archiverCount: 1,
+	promise: checker.P6, rule: "listed part replaced by a gap",
 }}
 
 // TestCheckerReportsInjectedBugs shows that the checker can fail. If it cannot apply an edit, the code under it has
@@ -110,9 +116,9 @@ func TestCheckerReportsInjectedBugs(t *testing.T) {
 duration: %v
 shaper: none
 probes: 0
-cluster: {controls: 1, origins: 3, relays: 1}
+cluster: {controls: 1, origins: 3, relays: 1, archivers: %d}
 audiences: [{viewers: 3}]
-faults: [%s]`, cmp.Or(bug.duration, 12*time.Second), bug.fault), bugVariable+"="+bug.name)
+faults: [%s]`, cmp.Or(bug.duration, 12*time.Second), bug.archiverCount, bug.fault), bugVariable+"="+bug.name)
 			require.Error(t, run.exitErr, run.output)
 			require.Contains(t, run.Check.Promises[bug.promise].ViolationCounts, bug.rule, run.output)
 			require.Contains(t, harness.RunFailingVaselka(t, "check", run.historyDirectory), bug.rule)
