@@ -4,12 +4,15 @@ package replay
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/e2e/harness"
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/lab/load/browser"
 )
 
@@ -137,4 +140,29 @@ func TestWatchPageReplaysWithoutMediaSource(t *testing.T) {
 	assert.Contains(t, harness.EvaluateScript[string](t, page, "video.src"), "/replay/shop/00000000000000a1/index.m3u8?start_date=")
 	harness.WaitForText(t, page, "deals", "Was $2")
 	harness.WaitForScript(t, page, `document.getElementById("replay-button")?.checkVisibility()`)
+}
+
+func TestReplayContinuesThroughThinningAndALossOfAudio(t *testing.T) {
+	t.Parallel()
+	s := startShow(t)
+	s.addCounter(16, "", 72, 144)
+	s.addCounter(3, "-an", 72, 144)
+	s.addCounter(3, "", 72, 144)
+	s.writeEnd()
+	page := harness.OpenPage(t, s.cluster.PlaybackURL+"/watch/shop?broadcast=latest")
+	runScript(t, page, observeFramesScript)
+	harness.WaitForScript(t, page, `playback.getStatus().rungName === "144p"`)
+	recording, err := s.archive.ReadRecording(t.Context(), s.id)
+	require.NoError(t, err)
+	_, err = recording.ApplyRetention(t.Context(), metadata.RecordingSettings{ThinningSeconds: 1, ThinnedRung: "72p"}, time.Now())
+	require.NoError(t, err)
+	harness.WaitForScript(t, page, `playback.getStatus().rungName === "72p"`)
+	harness.WaitForScript(t, page, `document.getElementById("replay-button")?.checkVisibility()`)
+	shown := removeGray(harness.EvaluateScript[[]int](t, page, "shown.map(({ index }) => index)"))
+	assert.IsNonDecreasing(t, shown)
+	for _, second := range []int{14, 17, 21} {
+		assert.True(t, slices.ContainsFunc(shown, func(index int) bool { return index/frameRate == second }), "second %d in %v", second, shown)
+	}
+	harness.PipeThroughFFmpeg(t, "-v error -i "+s.formatURL("clip.mp4")+" -f null -", nil)
+	assert.Len(t, decodeIndexes(t, "-i "+s.formatURL("clip.mp4"), nil), 22*frameRate)
 }

@@ -66,14 +66,14 @@ export async function sleep(delayMs: number, signal: AbortSignal): Promise<void>
 }
 
 /** Makes one request, and passes each piece of the body to handleChunk. */
-async function fetchBody(url: string, signal: AbortSignal, handleChunk: (chunk: Uint8Array<ArrayBuffer>) => void): Promise<void> {
+async function fetchBody(url: string, signal: AbortSignal, handleChunk: (chunk: Uint8Array<ArrayBuffer>) => void, cache?: RequestCache): Promise<void> {
   const request = new AbortController();
   const abortRequest = () => request.abort();
   let timer = setTimeout(abortRequest, silenceTimeoutMs);
   signal.throwIfAborted();
   signal.addEventListener("abort", abortRequest);
   try {
-    const response = await fetch(url, { referrerPolicy: "no-referrer", signal: request.signal });
+    const response = await fetch(url, { cache, referrerPolicy: "no-referrer", signal: request.signal });
     if (!response.ok) throw new (response.status < 500 ? RefusalError : Error)((await response.text()).trim());
     for (const reader = response.body!.getReader(); ;) {
       const { value } = await reader.read();
@@ -93,7 +93,7 @@ async function fetchBody(url: string, signal: AbortSignal, handleChunk: (chunk: 
 async function fetchText(url: string, signal: AbortSignal): Promise<string> {
   const decoder = new TextDecoder();
   let text = "";
-  await fetchBody(url, signal, (chunk) => (text += decoder.decode(chunk, { stream: true })));
+  await fetchBody(url, signal, (chunk) => (text += decoder.decode(chunk, { stream: true })), "no-store");
   return text;
 }
 

@@ -14,6 +14,9 @@ const maxDateErrorMs = 1000;
 
 /** While the channel plays live, a router is asked again for its newest broadcast after this time. */
 const recordingLifetimeMs = 5000;
+/** A CDN keeps a window for this time. A second refusal within minRefusalIntervalMs ends the replay. */
+const indexLifetimeMs = 1000;
+const minRefusalIntervalMs = 3000;
 /** The last date that a server accepts. */
 const maxDate = Date.UTC(9999, 0);
 
@@ -79,7 +82,7 @@ export abstract class Replay implements Playback {
     this.stop();
     [this.#session, this.#isRefused, this.#error, this.isExhausted] = [new AbortController(), false, undefined, false];
     const { signal } = this.#session;
-    this.play(signal).catch((error) => signal.aborted || (error instanceof RefusalError ? (this.#isRefused = true) : (this.#error = error)));
+    this.#playUntilRefused(signal).catch((error) => signal.aborted || (error instanceof RefusalError ? (this.#isRefused = true) : (this.#error = error)));
   }
 
   stop(): void {
@@ -107,6 +110,18 @@ export abstract class Replay implements Playback {
   }
 
   abstract update(): number;
+
+  /** Retention can remove segments or rungs that a window has listed, so a first refusal only makes the index be read again. */
+  async #playUntilRefused(signal: AbortSignal): Promise<void> {
+    for (let refusalTime = -Infinity; ; refusalTime = performance.now()) {
+      try {
+        return await this.play(signal);
+      } catch (error) {
+        if (!(error instanceof RefusalError) || performance.now() < refusalTime + minRefusalIntervalMs) throw error;
+      }
+      await sleep(indexLifetimeMs, signal);
+    }
+  }
 
   /** Downloads until signal aborts or the recording ends. */
   protected abstract play(signal: AbortSignal): Promise<void>;

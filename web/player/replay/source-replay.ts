@@ -1,6 +1,6 @@
 // Plays a recording through Media Source Extensions. A seek appends behind the buffer, so the picture stays until the new one is ready.
 
-import { readCompositionOffset, readTiming } from "../boxes.js";
+import { readCompositionOffset, readTiming, readTrackLayout } from "../boxes.js";
 import { MediaBuffer } from "../media-buffer.js";
 import { ignoresRotation, Rotator } from "../rotator.js";
 import { ManagedMediaSource } from "../source-writer.js";
@@ -34,6 +34,7 @@ export class SourceReplay extends Replay {
   #sequence = 0;
   #discontinuityCount = 0;
   #previousRungName = "";
+  #trackLayout = "";
   /** The date behind the newest part, from which a download continues after a pause, and the element's time there. */
   #end = { date: 0, time: 0 };
   /** The newest segment, and how many of its parts the buffer has. */
@@ -90,9 +91,8 @@ export class SourceReplay extends Replay {
   protected getPicture() {
     const { video } = this;
     const [frame, isSeeking] = [this.#findDisplayedFrame(), this.targetDate !== undefined];
-    const isDrained = isSeeking ? this.#targetTime === undefined : this.#measureBuffer() < stallMarginSeconds && video.readyState < video.HAVE_FUTURE_DATA;
     return {
-      hasEnded: this.isExhausted && isDrained, hasMedia: !isSeeking && this.#measureBuffer() > 2 * stallMarginSeconds,
+      hasEnded: this.isExhausted && this.#isDrained(), hasMedia: !isSeeking && this.#measureBuffer() > 2 * stallMarginSeconds,
       frameDate: frame?.date, rung: frame?.rung, throughput: this.#throughput, error: video.error ?? this.#buffer.error,
     };
   }
@@ -128,6 +128,12 @@ export class SourceReplay extends Replay {
     if (this.targetDate !== undefined && !isWebKit) this.video.playbackRate = 0;
   }
 
+  /** Reports that the element has nothing left to display. */
+  #isDrained(): boolean {
+    if (this.targetDate !== undefined) return this.#targetTime === undefined;
+    return this.#measureBuffer() < stallMarginSeconds && this.video.readyState < this.video.HAVE_FUTURE_DATA;
+  }
+
   #measureBuffer(): number {
     return this.#end.time - (this.targetDate === undefined ? this.video.currentTime : this.#targetTime ?? this.#end.time);
   }
@@ -141,7 +147,12 @@ export class SourceReplay extends Replay {
       [this.#sequence, this.#newest, this.#previousRungName] = [this.#sequence + 1, { number: segment.number, partCount: 0 }, rung?.name ?? ""];
     }
     if (!rung) return;
-    this.#buffer.addInitSection(rung, Uint8Array.from(atob(rung.initSection), (character) => character.charCodeAt(0)));
+    const initSection = Uint8Array.from(atob(rung.initSection), (character) => character.charCodeAt(0));
+    const trackLayout = readTrackLayout(initSection);
+    // Other tracks need a new source, which discards the buffer.
+    while (trackLayout !== this.#trackLayout && !this.#isDrained()) await sleep(bufferPollIntervalMs, signal);
+    this.#trackLayout = trackLayout;
+    this.#buffer.addInitSection(rung, initSection);
     const [size, startTime] = [segment.sizes[rungs.indexOf(rung)], performance.now()];
     let [partIndex, firstDecodeTime] = [0, NaN];
     await this.recording.fetchSegment(rung.name, segment.name, signal, createPartSplitter(size, (data) => {
