@@ -55,3 +55,9 @@ instead of two: 11,000 viewers with a kept router connection do not fit in one p
 
 Over 1 Mbit/s with a round trip of 150 ms, the page asked for the next channel's thumbnail after 150 ms, which is now the usual case. It waits 0.8 s instead.
 An edge closes a page's idle connection after 5 s, which would have undone the prefetch, so the 204 of `swipe=connect` restores the long timeout.
+
+With 3 to 6 s between swipes, 76 of 80 took at most 0.8 s. The slow ones waited up to 0.5 s behind a keyframe of the previous channel, which cannot be cancelled once
+the edge has written it, and then began on the second rung, because the browser's throughput estimate was two to three times the link's rate. Requiring four times the rung's
+bitrate instead of three left 78 of 80, which is within the noise. A swipe that comes before its prefetch has ended takes up to 1.5 s.
+
+Chromium also failed the prefetch's request in 2 of 3 starts, within its first seconds. A failed prefetch then waited 3 minutes, and is now repeated after 2, 8, 32 s and so on.
