@@ -18,6 +18,10 @@ sub vcl_recv {
         unset req.http.X-Requested-URL;
         unset req.http.X-Recheck-Time;
         set req.http.X-Arrival-Time = std.real(time=now);
+        if (req.url ~ "^(/t/[^/?]+)?/replay/") {
+            # The edge checks the access to a recording, and has its own cache.
+            return (pass);
+        }
         if (req.url !~ "^(/t/[^/?]+)?/live/[^/?]+/") {
             return (synth(404));
         }
@@ -91,6 +95,10 @@ sub vcl_backend_fetch {
 }
 
 sub vcl_backend_response {
+    if (bereq.url ~ "^(/t/[^/?]+)?/replay/") {
+        # A clip is streamed. Its Content-Length shows a truncation.
+        return (deliver);
+    }
     # Serving an expired playlist during a refresh would present a stale one as fresh.
     set beresp.grace = 0s;
     # If a streamed fetch fails, Varnish ends the response as if it were complete, on HTTP/2 and HTTP/1.0.
