@@ -59,6 +59,10 @@ A client that also took 360p, which fits, then got only 11% of its parts in time
 inherited the backoff of 1080p. The highest busy lane now yields first, a reduction is at most a half, and each rung has its own backoff. The threshold rose from 60 to 90 ms,
 because delayed acknowledgements alone kept a slow lane at 60. At 4 Mbit/s and 150 ms, 360p and 480p then lost no part in five runs of six, and 480p 29% in the sixth.
 
+The end-to-end test, which has no 480p, still lost a quarter to a third of 360p in two runs of five. A trace showed no limit on that lane: BBR itself had settled below
+the rung's bitrate, while the fetches of the shed 1080p took the rest. A limited lane now also yields to a backlog of 500 ms in a lower one. In six runs on an overloaded machine, 360p
+then had at least 96% of its parts within a second, and 240p 93% in one run and over 99% in the others.
+
 At 2 Mbit/s and 250 ms, with 8 Mbit/s requested, the first 45 s refused 1 to 13%, and the worst runs changed parent and started again on a second link. A far parent
 that still pushes records is now kept for 3 s, which gave 1 to 7%. The rest is the overshoot of four slow starts at once.
 

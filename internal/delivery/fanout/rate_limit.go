@@ -17,6 +17,10 @@ const (
 	// A lane is measured every rateLimitInterval, until it is idle and rateLimitDuration has passed since its last payload.
 	rateLimitInterval = 50 * time.Millisecond
 	rateLimitDuration = time.Second
+	// maxLaneBacklog is the time for which a lane's unsent data may wait before higher lanes yield to it.
+	maxLaneBacklog = 500 * time.Millisecond
+	// A limit ends after limitDuration without queueing delay.
+	limitDuration = 30 * time.Second
 	// Rates are in bytes per second. maxLaneRate stands for no limit.
 	minLaneRate = 32 << 10
 	maxLaneRate = math.MaxInt32
@@ -36,19 +40,35 @@ type laneRate struct {
 	nextChangeAt time.Time
 	// yieldsUntil is the time until which queueing delay is attributed to this lane, and not to a lower one.
 	yieldsUntil time.Time
+	// backlogUntil follows the last measurement that found a backlog, and limitUntil the last that found queueing delay.
+	backlogUntil, limitUntil time.Time
 }
 
 // update takes the measurement of a lane that has unacknowledged data. It returns the lane's new limit, or 0 if that is unchanged.
 func (r *laneRates) update(now time.Time, lane int, path wire.Path) (bytesPerSecond int) {
 	rate := &r[lane]
+	if float64(path.UnsentSize) > path.DeliveryRate*maxLaneBacklog.Seconds() {
+		rate.backlogUntil = now.Add(path.RoundTrip)
+	}
+	if lane == selectLane(lowestRung, true) {
+		return 0
+	}
 	if rate.limit != minLaneRate {
 		rate.yieldsUntil = now.Add(2 * path.RoundTrip)
 	}
 	isQueueing := path.RoundTrip-path.MinRoundTrip > maxQueueingDelay
+	if isQueueing {
+		rate.limitUntil = now.Add(limitDuration)
+	}
+	// At a bottleneck, BBR can settle on less than a lower rung needs. Elsewhere, a backlog is only a slow start.
+	isLowerLate := rate.limit > 0 && slices.ContainsFunc(r[:lane], func(lower laneRate) bool { return now.Before(lower.backlogUntil) })
 	switch {
+	case rate.limit > 0 && now.After(rate.limitUntil):
+		rate.limit = 0
+		return maxLaneRate
 	case now.Before(rate.nextChangeAt), isQueueing && slices.ContainsFunc(r[lane+1:], func(higher laneRate) bool { return now.Before(higher.yieldsUntil) }):
 		return 0
-	case isQueueing:
+	case isQueueing || isLowerLate:
 		// One sample of the delivery rate can be far too low, and BBR recovers slowly from a low limit.
 		rate.limit = max(rateReduction*min(cmp.Or(rate.limit, maxLaneRate), path.DeliveryRate), rate.limit/2, minLaneRate)
 	case rate.limit == 0 || path.DeliveryRate < rateReduction*rate.limit:
@@ -71,9 +91,6 @@ type rateLimiter struct {
 
 // activate is called with each payload.
 func (l *rateLimiter) activate(lane int, conn *wire.Conn) {
-	if lane <= selectLane(lowestRung, true) {
-		return
-	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.activeUntil.IsZero() {

@@ -35,4 +35,17 @@ func TestHighestLaneYieldsToQueueingDelayFirstAndRecovers(t *testing.T) {
 	lower, higher = measure(0, 100)
 	require.InDelta(t, 1.5e6, lower, 0.2e6, "the limit grows only as far as the path has delivered")
 	require.Equal(t, lower, higher)
+
+	lower, higher = measure(0, int(limitDuration/roundTrip))
+	require.Zero(t, lower+higher)
+}
+
+func TestLimitedLaneYieldsToTheBacklogOfALowerOne(t *testing.T) {
+	var rates laneRates
+	now, path := time.Now(), wire.Path{RoundTrip: time.Second, MinRoundTrip: time.Second, DeliveryRate: 1e6, UnsentSize: 1e6}
+	require.Zero(t, rates.update(now, 1, path))
+	require.Zero(t, rates.update(now, 5, path), "no queue has shown a bottleneck")
+
+	rates[5].limit, rates[5].limitUntil = 1e6, now.Add(limitDuration)
+	require.InDelta(t, 700e3, rates.update(now, 5, path), 1)
 }

@@ -15,6 +15,8 @@ type Path struct {
 	RoundTrip, MinRoundTrip time.Duration
 	// DeliveryRate is the rate in bytes per second at which the peer last acknowledged data.
 	DeliveryRate float64
+	// UnsentSize is the number of bytes that wait in the socket.
+	UnsentSize int
 	// IsIdle reports that the peer has acknowledged everything, so that the other fields may be old.
 	IsIdle bool
 }

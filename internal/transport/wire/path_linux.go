@@ -17,6 +17,7 @@ func readPath(descriptor int) (Path, error) {
 		// Min_rtt is the largest value until the first sample, and Rtt is then 0.
 		MinRoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
 		DeliveryRate: float64(info.Delivery_rate),
+		UnsentSize:   int(info.Notsent_bytes),
 		IsIdle:       info.Unacked == 0 && info.Notsent_bytes == 0,
 	}, nil
 }
