@@ -77,16 +77,28 @@ VMAF was not measured: no package of Debian or conda-forge has it. The clips com
 
 | Change, by itself | kbit/s | Cost |
 |---|--:|---|
-| Video from 152 to 91 kbit/s, at the high effort | -61 | 0.7 dB on the tuning clips, 1.1 dB on the others |
-| Its own audio of 24 kbit/s | -23 | A second AAC encoder, 0.017 cores. With the shared audio, the video would have 72 kbit/s and lose 0.9 dB more. |
+| Video from 152 to 67 kbit/s, at the high effort | -85 | 1.9 dB on the tuning clips, 2.4 dB on the others. At 91 kbit/s it was 0.7 and 1.1 dB. |
 | No sample flags or composition offsets where they are constant | -4 | None. `first_sample_flags` would save 0.2 more, but the parser of gohlslib ignores it. |
 
-ffmpeg's default AAC coder overshot 24 kbit/s by 20 to 44% with a cutoff of 7 kHz, so this track uses the fast one.
+I first gave the rung its own audio of 24 kbit/s, and the video the difference (`716b8708`). Its spectrogram looked acceptable. A speech recognizer, PocketSphinx, on 136 words
+of two synthetic voices with faint noise, showed otherwise:
+
+| AAC | Words found |
+|---|--:|
+| **48 kbit/s at 48 kHz, as on every rung** | 121 |
+| 24 kbit/s, the fast coder, a cutoff of 7 kHz | 35 |
+| 24 kbit/s, the default coder | 44 |
+| 34 kbit/s, which is the least that the default coder gives with a cutoff of 5.5 kHz | 102 |
+| 24 kbit/s in mono at 16 kHz | 116 |
+
+The last row would gain the picture 1.2 dB. It needs a second audio track with its own timing, and a change of the sample rate at each switch of rungs, and was not built.
 
 ## Lack of CPU time
 
 The node divides `--transcode-cores` by estimates, which each pipeline's measured usage corrects. That cannot see other processes, or a rung that is too slow for its
 threads, so each pipeline also lowers its own limit when its frames wait. A first version measured one period of 400 ms, which a single stall could make slow. It now needs two.
+
+On a busy machine the first processes of a stream took over 1.4 s to start, and the frames that had waited were skipped behind a discontinuity. That wait no longer counts.
 
 ## The player
 
@@ -102,8 +114,10 @@ Simulated browser, tuning half of the traces, part sizes of the high effort, fou
 
 A tag with the rungs' recent bitrates was not built. It would add about 2 kbit/s to the weakest links, and an unwatched rung's size says nothing.
 
-The lower lowest rung gains 0.6 points of deal reach, and the goal was 1. Its ceiling rises by 0.5, and a player that hardly leaves that rung has only 0.15 more.
+The lower lowest rung gains 0.5 to 0.6 points of deal reach, and the goal was 1. Its ceiling rises by 0.5, and a player that hardly leaves that rung has only 0.15 more.
 Twelve other settings of the selector and the request window each moved deal reach by at most 0.05.
+
+In crowds, parts that change with the scene raise the switches by up to a half on links with many channels. A player that ignores the real sizes has most of that too.
 
 ## Hosts without a clock
 

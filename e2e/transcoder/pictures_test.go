@@ -60,7 +60,7 @@ func TestRungsAndThumbnailLookLikeTheSource(t *testing.T) {
 		"wide pixels in container": "scale=192:144,setsar=4/3,format=yuv420p" + x264Options + " -x264-params sar=1/1" + mp4Options,
 		"PQ":                       fmt.Sprintf(hdrOptions, "smpte2084"),
 	} {
-		stream := runFFmpeg(t, nil, scene+" -frames 8 -f mpegts -vf "+filters)
+		stream := runFFmpeg(t, nil, scene+" -frames 10 -f mpegts -vf "+filters)
 		if offset := bytes.Index(stream, []byte("tkhd")); name == "turn in container" {
 			// This is the matrix of a phone that records upright: a clockwise quarter turn.
 			_, err := binary.Encode(stream[offset+44:], binary.BigEndian, []int32{0, 1 << 16, 0, -1 << 16, 0})
@@ -162,7 +162,7 @@ func TestUntaggedHighDefinitionSourceKeepsItsColors(t *testing.T) {
 	t.Parallel()
 	reference, err := png.Decode(bytes.NewReader(runFFmpeg(t, nil, scene+" -frames 1 -f apng")))
 	require.NoError(t, err)
-	stream := runFFmpeg(t, nil, scene+" -frames 8 -vf scale=1280:720:out_color_matrix=bt709,format=yuv420p,setparams=colorspace=unknown"+x264Options+mp4Options)
+	stream := runFFmpeg(t, nil, scene+" -frames 10 -vf scale=1280:720:out_color_matrix=bt709,format=yuv420p,setparams=colorspace=unknown"+x264Options+mp4Options)
 	runWithEachFFmpeg(t, "720p", func(t *testing.T, executable string) {
 		outputs := transcode(t, executable, demultiplex(t, stream))
 		thumbnail, err := jpeg.Decode(bytes.NewReader(outputs.thumbnail))

@@ -115,7 +115,7 @@ func (c Config) ListExtended() (Suite, error) {
 	}
 	for _, test := range tests {
 		job := c.newEndToEndJob(test)
-		if test.area == "transcoder" {
+		if test.area == "transcoder" && !test.isExtended {
 			// The gate runs this area with only the ffmpeg in PATH.
 			job.Name += "-with-each-ffmpeg"
 			job.Arguments = slices.Concat([]string{"bash", "-c", `FFMPEG_PATHS=$(<"$0") exec "$@"`, ffmpegDirectory + "/paths"}, job.Arguments)
