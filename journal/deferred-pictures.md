@@ -35,5 +35,6 @@ order without a gap or a discontinuity. It failed before the change.
 
 ## Wrong guesses
 
+- A group with several pauses first asked for a repair without urgency, because nothing of it is lost. In a ladder, its rung fell behind the others and had gaps meanwhile.
 - The pace was first measured from the oldest waiting picture. That can be the start of a group from before the delay, which made a burst of 3 s look paced.
 - At 5 frames/s, the wait for a deferred group caused a gap. The muxer now adds skip pictures as soon as it knows that the group is too long.

@@ -105,6 +105,13 @@ func TestStillOfADefaultEncoderPassesThroughWithoutAMarkOrATranscoder(t *testing
 	}
 }
 
+func TestTranscodedLookaheadFollowsALongStillWithoutAMark(t *testing.T) {
+	t.Parallel()
+	current := harness.RecordChannel(t, harness.StartCluster(t, harness.ConfigureIngestNodes(nil)), "shop", "72p")
+	startStillWithLookahead(t, current, 2500*time.Millisecond, "ingest-1")
+	require.NoError(t, harness.FindLoss(current.WaitForParts(t, 55)))
+}
+
 //ci:extended it waits for the end of a repair, and a transcoder must start within a second
 func TestLongStillOfADefaultEncoderIsTranscodedUntilTheVideoIsRegular(t *testing.T) {
 	t.Parallel()

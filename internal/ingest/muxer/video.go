@@ -27,8 +27,9 @@ const (
 	// MaxReorderedInterval is the longest interval between pictures at which WebKit starts video with B-frames.
 	MaxReorderedInterval = 170 * millisecond
 
-	unjoinableCause   = "the video pauses, and viewers can join only at a keyframe"
-	unrepeatableCause = "the video pauses at a picture that cannot be repeated"
+	unjoinableCause    = "the video pauses, and viewers can join only at a keyframe"
+	repeatedPauseCause = "the video pauses repeatedly within a group of B-frames"
+	unrepeatableCause  = "the video pauses at a picture that cannot be repeated"
 )
 
 // videoTrack makes the frames of one track contiguous. It gives the pictures of each reorder group consecutive decode times, and
@@ -122,7 +123,8 @@ func (t *videoTrack) queueGroups(isFinal bool) {
 			startTime = times[length-1] - int64(length-1)*t.interval
 		}
 		if isDeferred && length > 2 && times[length/2]-times[0] > maxFrameDuration && times[length-1]-times[length/2] > maxFrameDuration {
-			t.repairCause = "the video pauses repeatedly within a group of B-frames"
+			// Only the last picture of such a group has its time, and a rung of a ladder falls behind the others, so no repair can wait.
+			t.repairCause, t.lossCause = repeatedPauseCause, repeatedPauseCause
 		}
 		if !isComplete || !isFinal && t.hasPicture && !t.isLost && startTime-t.reorderDelay > t.receivedTime+maxFrameDuration {
 			if isDeferred {
