@@ -63,3 +63,6 @@ Deals were up to a frame early or late while they followed `currentTime`. They n
 reads each frame's index from its pixels, and allows no difference.
 
 Chromium and Firefox hold the picture with a rate of 0 until the target has arrived. With that, and a seek before its first frame, WebKitGTK blocked the page. It now gets neither.
+
+Three faults showed late. A segment with other tracks replaced the source at once, and with it ten buffered seconds. A segment that retention had removed ended the replay. And on busy cores a seek showed
+one old frame, because delayed B-frames covered the target's time before its part was appended.

@@ -23,6 +23,8 @@ const rememberedSegmentCount = 60;
 const isWebKit = ManagedMediaSource !== undefined;
 /** An element that has had media for this long without a frame needs a seek. */
 const startTimeoutMs = 1000;
+/** A buffered range ends with the audio, which can end this much before its part. */
+const maxAudioShortfallSeconds = 0.06;
 const minSeekSeconds = 0.07;
 
 export class SourceReplay extends Replay {
@@ -41,6 +43,7 @@ export class SourceReplay extends Replay {
   #newest = { number: -1, partCount: 0 };
   /** The element's time for targetDate, once the part with that date has been added. */
   #targetTime?: number;
+  #targetPart = { endTime: 0, arrivalTime: 0 };
   /** The element's time at which each recent segment's first picture is displayed. */
   #starts: { time: number; date: number; rung: RecordedRung }[] = [];
   /** When the element last had no media. */
@@ -75,7 +78,9 @@ export class SourceReplay extends Replay {
     if (isWebKit && isStarting && performance.now() < this.#emptyTime + startTimeoutMs) return Infinity;
     if (this.#targetTime !== undefined) {
       const time = this.#targetTime;
-      const range = ranges.find(({ end }) => end > time) ?? (this.isExhausted ? ranges.at(-1) : undefined);
+      // Delayed pictures from before the seek can cover the target's time until its part has been appended.
+      const hasPart = (end: number) => end > this.#targetPart.endTime - maxAudioShortfallSeconds || performance.now() > this.#targetPart.arrivalTime + startTimeoutMs;
+      const range = ranges.find(({ end }) => hasPart(end) && (end > time || this.isExhausted));
       if (!range) return Infinity;
       // An element that was not held may have reached a target in its first segment by itself.
       if (!isWebKit || isStarting || time > video.currentTime + minSeekSeconds) video.currentTime = Math.max(time, range.start + roundingSeconds);
@@ -168,9 +173,10 @@ export class SourceReplay extends Replay {
       const { time, endTime } = this.#buffer.findPart(part)!;
       if (partIndex === 1 || this.#starts.length === 0) this.#starts = [...this.#starts.slice(-rememberedSegmentCount), { time: time + readCompositionOffset(data), date: part.date, rung }];
       this.#end = { date: part.date + part.durationMs, time: endTime };
-      if (this.targetDate === undefined || this.targetDate >= this.#end.date) return;
+      if (this.targetDate === undefined || this.targetDate >= this.#end.date || this.#targetTime !== undefined) return;
+      this.#targetPart = { endTime, arrivalTime: performance.now() };
       const start = this.#starts.at(-1)!;
-      this.#targetTime ??= start.time + Math.max(this.targetDate - start.date, 0) / 1000 + roundingSeconds;
+      this.#targetTime = start.time + Math.max(this.targetDate - start.date, 0) / 1000 + roundingSeconds;
     }));
     // A segment from the browser's cache looks like a fast link, so one download raises the estimate by a bounded factor.
     const throughput = Math.min((8000 * size) / (performance.now() - startTime), 8 * (this.#throughput || rung.bitrate));
