@@ -61,3 +61,18 @@ the edge has written it, and then began on the second rung, because the browser'
 bitrate instead of three left 78 of 80, which is within the noise. A swipe that comes before its prefetch has ended takes up to 1.5 s.
 
 Chromium also failed the prefetch's request in 2 of 3 starts, within its first seconds. A failed prefetch then waited 3 minutes, and is now repeated after 2, 8, 32 s and so on.
+
+## Against the release
+
+These runs compare `219071b` with `7e7c9a44`, which also has the work on origins and edges. Two runs shared a machine of 32 cores, each with 8 for its servers, and the
+versions changed sides between pairs.
+
+| Scenario | Viewers per server core, old | New | Ratio | Goal | kbit/s, old and new |
+|---|--:|--:|--:|--:|---|
+| 4,000 viewers on 120 channels | 557, 606, 630 | 627, 763, 776 | **1.13, 1.26, 1.23** | 2 | 2,224 to 2,848; 2,916 to 2,990 |
+| 6,000 viewers on 4 channels, one pair | 1,681 | 2,120 | **1.26** | 1.5 | 3,073; 3,139 |
+
+Both goals are missed. My guess was that the prefetch, with half of the requests, was near half of an edge's cost. It was about a fifth: at 3 Mbit/s, much of that cost is bytes. On the long tail,
+origins still take 2.3 of 5.2 cores. The router's placement alone had 822 in one more run, with 1.14 handshakes per swipe instead of 0.82. Thresholds between those two designs are untried.
+
+In `scenarios/router-outage.yaml`, deal reach per second fell from 94.0% to 76.5% with `219071b`. It now stays between 93.8 and 94.6%, and between 94.1 and 95.1% with another seed and 60 channels.
