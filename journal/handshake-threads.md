@@ -56,6 +56,11 @@ The cost is fairness: after a fast ramp into an overload, late viewers stay on t
 Two thirds of a viewer's cost do not depend on its bitrate, so at a target of 80%, half as many viewers again leave a third of the bitrate or less (calculated). The
 target rises to 90% only to keep half of the recent mean. Raising it for all held bitrate was rejected: a ramp would use up the reserve before the failure.
 
+On 16 cores, with synthetic traces, `TestZoneLossAtPeak` then lost no deal reach and kept 53% of 2,640 kbit/s, and `TestZonePauseAtPeak` lost 1.1 points and kept 40.5%, with about 6,000 viewers, one run each.
+
+**The slow estimate failed a crowd.** When 6,000 joined two lightly loaded workers, the playing viewers fell from 3,000 to 366 kbit/s. The likely cause is that an estimate from small bursts
+is low, and was now kept through the crowd's handshakes. A worker that has not lately been 65% busy therefore takes no held rung, and learns a lower cost at once.
+
 ## What the simulation found
 
 `TestEdgeRecoversByItselfFromAnyOverload` closes the loops: late players reconnect, refused ones retry, and all of it takes from one CPU budget.

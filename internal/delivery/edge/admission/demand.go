@@ -65,6 +65,8 @@ type demand struct {
 	minBitrate, maxBitrate float64
 	// playedBitrate is the sum of the rungs that are being played.
 	playedBitrate float64
+	// heldBitrate is the sum of the steps that viewers hold, with a margin for their rounding.
+	heldBitrate float64
 	// steps holds the growth of the sum when the fair bitrate exceeds each level.
 	steps [levelCount]float32
 	// overheadBitrate is a viewer's mean output besides media: playlists and response heads.
@@ -77,7 +79,10 @@ func (d *demand) addViewer(ladder Ladder, minIndex, maxIndex int, viewer Entitle
 	d.minBitrate += ladder[minIndex]
 	d.maxBitrate += ladder[maxIndex]
 	for index := minIndex + 1; index <= maxIndex; index++ {
-		d.steps[convertToLevel(ladder.calculateThreshold(index, viewer))] += float32(ladder[index] - ladder[index-1])
+		threshold, step := ladder.calculateThreshold(index, viewer), ladder[index]-ladder[index-1]
+		if d.steps[convertToLevel(threshold)] += float32(step); threshold < ladder[index-1] {
+			d.heldBitrate += step * 1.001
+		}
 	}
 }
 

@@ -30,6 +30,9 @@ const (
 	// batchingGain is the most by which the estimate understates a worker that has spare time. A busier one serves
 	// more viewers per wake-up and per rendered playlist.
 	batchingGain = 0.37
+	// Until a worker has reached trustedUtilization, its estimate can be half of what a crowd's large bursts allow. No viewer
+	// loses a rung that it holds for that prediction, and any evidence of a lower cost counts in full.
+	trustedUtilization = 0.65
 	// While a crowd connects, its handshakes compete for the cores, and the worker's waits look like the cost of serving. So
 	// each disturbingSetupShare of time spent on connections slows the estimate of that cost, by up to maxCostInertia,
 	// unless the worker stays behind.
@@ -70,8 +73,8 @@ type Worker struct {
 	unpaidDebtEnd time.Duration
 	// These are slow moving averages of the time spent on opening and closing connections, and of the time spent behind.
 	setupShare, overloadedShare float64
-	// recentBitrate is a decaying maximum of the viewers' mean bitrate.
-	recentBitrate float64
+	// These are decaying maxima of the viewers' mean bitrate, and of utilization.
+	recentBitrate, peakUtilization float64
 }
 
 // Usage holds a worker's totals.
@@ -135,7 +138,9 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 	updateAverage := func(average *float64, value float64) { *average += weight * (value - *average) }
 	work := 8*float64(usage.SentSize-w.previous.SentSize) + responseWork*float64(usage.ResponseCount-w.previous.ResponseCount)
 	costWeight := weight
-	if w.overloadedShare <= starvedShare {
+	w.peakUtilization = max(w.peakUtilization*heldDecay, w.utilization)
+	isCheaper := work/elapsedSeconds*w.costUtilization > w.workRate*utilization
+	if w.overloadedShare <= starvedShare && (!isCheaper || w.peakUtilization >= trustedUtilization) {
 		costWeight /= min(1+max(setupShare, 2*w.setupShare)/disturbingSetupShare, maxCostInertia)
 	}
 	w.setupShare += weight / maxCostInertia * (setupShare - w.setupShare)
@@ -175,6 +180,9 @@ func (w *Worker) publishLoad(load *workerLoad) {
 	target := min(max(protectedWork, processorThresholds.target*capacity), processorThresholds.limits[PriorityNew]*capacity)
 	// Caches and new connections come out of what the viewers share.
 	otherWork := cacheWork + min(max(w.setupShare-setupReserve, 0), maxSetupBudget)*capacity
+	if w.peakUtilization < trustedUtilization {
+		target = max(target, otherWork+viewerCount*responseWork*responseRate+load.demand.minBitrate+load.demand.heldBitrate)
+	}
 	load.processor = load.demand.allocate(max(target-otherWork, 0), max(capacity-otherWork, 0), responseWork*responseRate)
 	load.cacheBitrate = w.cacheUsage.bitrate
 	load.cacheLoad = load.demand.calculateCacheLoad(cacheWork, processorThresholds.target*capacity, responseWork*responseRate)
