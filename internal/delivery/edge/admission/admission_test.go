@@ -110,13 +110,13 @@ func TestCrowdTakesNoBitrateFromPlayingViewersAtFirst(t *testing.T) {
 
 func TestCrowdThatFitsTakesNoBitrateAlthoughFewViewersLookedCostly(t *testing.T) {
 	forEachSeed(t, Config{WorkerCount: 1}, func(t *testing.T, s *simulation) {
-		s.cpuShare = 0.35 // Small bursts cost three times as much per viewer.
-		s.join(400, 4*time.Second, PriorityNew)
+		s.cpuShare = 0.3 // Small bursts cost several times as much per viewer.
+		s.join(300, 4*time.Second, PriorityNew)
 		s.run(8 * time.Second)
 		s.cpuShare, s.setupShare = 1, 0.15
-		s.join(2600, 2*time.Second, PriorityNew, func(player *simulatedPlayer) { player.maxRung = 0 })
+		s.join(3600, 2*time.Second, PriorityNew, func(player *simulatedPlayer) { player.maxRung = 0 })
 		for s.setupShare = 0; s.now < 20*time.Second; s.step() {
-			require.Greater(t, calculateMeanBitrate(s.players[:400]), 0.8*5000e3)
+			require.Greater(t, calculateMeanBitrate(s.players[:300]), 0.8*5000e3)
 		}
 	})
 }
