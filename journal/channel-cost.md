@@ -53,6 +53,10 @@ On an idle machine with eight cores for the servers, the third row alternated wi
 | 1,000 unwatched small channels: cores per channel | 0.0062, 0.0063, 0.0065 | 0.0029, 0.0032, 0.0035 |
 | Longest interval between parts in 12 kills of a writer, ms | 278, 295, 322 | 256, 293, 306 |
 
+The final code, with the heartbeat that [watched channels got back](#trade-offs), alternated with 219071b three times on the three busy cores: 0.0160 to 0.0165 cores per watched channel
+against 0.0189 to 0.0200. The first row of the steps is higher than the release because of the search for captions. `origin-crash.yaml` had at most 313 ms between parts, in one run.
+With 360 small channels on three cores, the deal reach after a zone's loss was 99.5% before and after, with 126 and 72 suspensions, in one run each whose load generator was late.
+
 **The goals of 0.008 and 0.002 cores were missed.** That of 25 MiB was met.
 
 ## Trade-offs
