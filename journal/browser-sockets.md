@@ -39,6 +39,8 @@ request on each socket that it has left for silence, 10.5 s later.
 The figures are the longest freeze, in one run each. The second row failed because Chromium repeats a request on a new socket when the ping times out. That
 socket stayed idle, died at the next change, and took the place of a fresh one. `swipe=probe` exists so that the request subscribes no edge.
 
-Four changes within 20 s can still use up all four sockets. Firefox and Safari have no `credentialless` frames, and keep one socket per edge.
+**Open:** the test, with five changes of which three come within 10 s, passed once at `e9436bba` with a freeze of 0.1 s. At `ca14fa41` it froze for 5.5 to 5.7 s in three
+of three runs, while two changes still caused no freeze. The cause is unknown. We suspect that an attempt opens a spare socket, which the next change kills.
+Four changes within 20 s can use up all four sockets in any case. Firefox and Safari have no `credentialless` frames, and keep one socket per edge.
 
 **Test.** `TestPageOutlastsSilentChangesOfAddress` in `e2e/watch`.
