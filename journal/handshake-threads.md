@@ -60,6 +60,8 @@ On 16 cores, with synthetic traces, `TestZoneLossAtPeak` then lost no deal reach
 
 **The slow estimate failed a crowd.** When 6,000 joined two lightly loaded workers, the playing viewers fell from 3,000 to 366 kbit/s. The likely cause is that an estimate from small bursts
 is low, and was now kept through the crowd's handshakes. A worker that has not lately been 65% busy therefore takes no held rung, and learns a lower cost at once.
+In six alternating pairs on a quiet machine, their worst second then kept 62, 72, 82, 83, 85 and 86% of the bitrate, where it had kept 28 to 52%. **The goal of 80% is missed in two of six**, and one run
+of each version had late answers, so `TestFlashCrowdLeavesPlayingViewersTheirBitrate` passed three times. The remaining cause is not known.
 
 ## What the simulation found
 
