@@ -22,7 +22,7 @@ sub vcl_recv {
             # The edge checks the access to a recording, and has its own cache.
             return (pass);
         }
-        if (req.url !~ "^(/t/[^/?]+)?/live/[^/?]+/") {
+        if (req.url !~ "^(/t/[^/?]+)?(/long-hold)?/live/[^/?]+/") {
             return (synth(404));
         }
         if (req.method != "GET" && req.method != "HEAD") {
@@ -49,7 +49,7 @@ sub vcl_recv {
 
 sub request_authorization {
     set req.http.X-Requested-URL = req.url;
-    set req.url = regsub(req.url, "^((/t/[^/?]+)?/live/[^/?]+/).*$", "\1authorize");
+    set req.url = regsub(req.url, "^(/t/[^/?]+)?(/long-hold)?(/live/[^/?]+/).*$", "\1\3authorize");
 }
 
 # Other parameters, such as CMCD, differ per viewer and would defeat coalescing.
@@ -83,7 +83,8 @@ sub vcl_hash {
 
 sub vcl_backend_fetch {
     set bereq.http.Vaselka-CDN-Secret = "SECRET_OF_THE_EDGES_CDN_SECRET_FILE";
-    if (bereq.url ~ "\.m3u8\?_HLS_msn=|/authorize$") {
+    # A request below /long-hold is held for up to 3 s, and is outside P3.
+    if (bereq.url ~ "\.m3u8\?_HLS_msn=|/authorize$" && bereq.url !~ "^(/t/[^/?]+)?/long-hold/") {
         # The edge holds a request for up to 400 ms. The authorization and the playlist share the promised 600 ms.
         set bereq.first_byte_timeout = std.time(bereq.http.X-Arrival-Time, now) + 570ms - now;
         if (bereq.first_byte_timeout < 10ms) {
@@ -114,7 +115,7 @@ sub vcl_backend_response {
         set beresp.uncacheable = true;
         set beresp.ttl = 1ms;
     } elsif (bereq.url ~ "\.m3u8\?_HLS_msn=") {
-        if (now - std.time(bereq.http.X-Arrival-Time, now) > 600ms) {
+        if (now - std.time(bereq.http.X-Arrival-Time, now) > 600ms && bereq.url !~ "^(/t/[^/?]+)?/long-hold/") {
             # Varnish itself was stalled, and later requests may have been coalesced with an old answer.
             return (error);
         }

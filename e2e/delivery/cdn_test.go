@@ -3,13 +3,16 @@
 package delivery
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +22,7 @@ import (
 
 	"vaselka/e2e/harness"
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/cdn"
 	"vaselka/internal/lab/network/cache"
 	"vaselka/internal/node/launcher"
 )
@@ -125,6 +129,24 @@ func TestStockClientPlaysThroughOrdinaryCaches(t *testing.T) {
 	harness.RunClient(t, "ffmpeg", "-v", "error", "-i", indexURL, "-map", "0:v:0", "-frames:v", "60", "-f", "null", "-")
 	harness.WaitForAnswer(t, cluster.ListNodes(topology.RoleEdge)[0].URL+"/live/shop/240p.m3u8", http.StatusForbidden, "")
 
+	ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
+	defer cancel()
+	assert.NoError(t, cluster.WaitUntilPlaying(ctx, "shop"), "vaselka up must start with shields")
+
+	t.Run("a cache that forwards every path gets only the health", func(t *testing.T) {
+		for path, expectedStatus := range map[string]int{
+			"/healthz": http.StatusOK, "/metrics": http.StatusNotFound, "/live/shop/240p.m3u8": http.StatusNotFound,
+		} {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, cluster.ListNodes(topology.RoleEdge)[0].URL+path, nil)
+			require.NoError(t, err)
+			request.Header.Set(cdn.SecretHeader, cdnSecret+"a")
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			assert.Equal(t, expectedStatus, response.StatusCode, path)
+		}
+	})
+
 	// A whole segment that has not begun takes longer than the edge holds a request.
 	t.Run("waiting players share one retry-later", func(t *testing.T) {
 		const viewerCount = 100
@@ -151,4 +173,39 @@ func TestStockClientPlaysThroughOrdinaryCaches(t *testing.T) {
 		time.Sleep(time.Second) // Varnish's threads add their counts when they become idle.
 		require.Less(t, countMisses()-initialCount, int64(viewerCount/4))
 	})
+}
+
+// nginx's cache lock would send these requests to the backend one after the other, for 5 s.
+func TestNginxDoesNotSerializePlainPlaylistRequests(t *testing.T) {
+	t.Parallel()
+	const viewerCount = 5
+	var arrivalCount atomic.Int32
+	allArrived := make(chan struct{})
+	backend := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if arrivalCount.Add(1) == viewerCount {
+			close(allArrived)
+		}
+		select {
+		case <-allArrived:
+		case <-time.After(4 * time.Second):
+			writer.WriteHeader(http.StatusGatewayTimeout)
+		}
+	}))
+	defer backend.Close()
+	address, err := cache.FindFreeAddress()
+	require.NoError(t, err)
+	chain, err := cache.StartChain(t.Context(), []cache.Kind{cache.KindNginx},
+		cache.Config{Address: address, Secret: cdnSecret, Directory: t.TempDir(), Upstreams: []string{backend.Listener.Addr().String()}})
+	require.NoError(t, err)
+	defer chain.Close()
+	var viewers sync.WaitGroup
+	for range viewerCount {
+		viewers.Go(func() {
+			if response, err := http.Get("http://" + address + "/cdn/7/live/shop/240p.m3u8?stream=1"); assert.NoError(t, err) {
+				assert.NoError(t, response.Body.Close())
+				assert.Equal(t, http.StatusOK, response.StatusCode)
+			}
+		})
+	}
+	viewers.Wait()
 }

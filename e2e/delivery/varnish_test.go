@@ -128,6 +128,15 @@ func TestVarnishCoalescesViewersWithTokens(t *testing.T) {
 		}
 	})
 
+	t.Run("a long hold outlasts 600 ms, and needs a token", func(t *testing.T) {
+		sequence := getPreloadHint(t, signURL("shop", time.Hour)).Position.Sequence + 1
+		path := fmt.Sprintf("/long-hold/live/shop/240p.m3u8?_HLS_msn=%d", sequence)
+		statusCode, body := harness.FetchURL(t, signURL("shop", time.Hour)+path)
+		require.Equal(t, http.StatusOK, statusCode, body)
+		statusCode, body = harness.FetchURL(t, cacheURL+path)
+		require.Equal(t, http.StatusForbidden, statusCode, body)
+	})
+
 	// A whole segment that has not begun takes longer than the edge holds a request.
 	t.Run("waiting viewers share one retry-later", func(t *testing.T) {
 		sequence := getPreloadHint(t, signURL("shop", time.Hour)).Position.Sequence + 1

@@ -43,11 +43,20 @@ func (n *Node) setUpMonitoring() {
 	switch {
 	case n.config.metricsListen != "":
 	case n.config.mayServeMetrics():
-		n.endpoints["/metrics"] = n.scraper.serve
+		n.endpoints["/metrics"] = n.serveMetricsOutsideCDN
 	default:
 		n.endpoints["/metrics"] = func(_ *httpserver.Request, respond func(*httpserver.Response)) { respond(privateMetricsResponse) }
 	}
 	n.mux = newMux(n.endpoints)
+}
+
+// serveMetricsOutsideCDN refuses a request that a CDN has forwarded. A cache on the same machine reaches a loopback listener.
+func (n *Node) serveMetricsOutsideCDN(request *httpserver.Request, respond func(*httpserver.Response)) {
+	if request.CDNSecret != "" && !n.config.allowsPublicMetrics {
+		respond(privateMetricsResponse)
+		return
+	}
+	n.scraper.serve(request, respond)
 }
 
 func newMux(endpoints httpserver.Endpoints) *http.ServeMux {

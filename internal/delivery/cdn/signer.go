@@ -9,6 +9,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"sync"
@@ -39,6 +40,9 @@ func (s HMACSigner) SignDirectory(baseURL string, prefix Prefix, channelPath str
 
 // SignedQueryNames are the parameters of a CloudFrontSigner's query.
 var SignedQueryNames = [...]string{"Policy", "Signature", "Key-Pair-Id"}
+
+// maxCloudFrontExpiry is in January 2038. CloudFront's policies have 32-bit times.
+const maxCloudFrontExpiry = math.MaxInt32 - 1
 
 // maxCachedQueryCount bounds a CloudFrontSigner's cache to about 10 MB.
 const maxCachedQueryCount = 8192
@@ -76,7 +80,7 @@ func NewCloudFrontSigner(keyPairID string, keyPEM []byte) (*CloudFrontSigner, er
 func (s *CloudFrontSigner) SignDirectory(baseURL string, prefix Prefix, channelPath string, expiry time.Time) (directoryURL, query string, err error) {
 	prefix.HasSignedQuery = true
 	resource, _ := json.Marshal(baseURL + prefix.String() + "/*") // A string cannot fail.
-	policy := fmt.Sprintf(`{"Statement":[{"Resource":%s,"Condition":{"DateLessThan":{"AWS:EpochTime":%d}}}]}`, resource, expiry.Unix())
+	policy := fmt.Sprintf(`{"Statement":[{"Resource":%s,"Condition":{"DateLessThan":{"AWS:EpochTime":%d}}}]}`, resource, min(expiry.Unix(), maxCloudFrontExpiry))
 	query, err = s.signPolicy(policy)
 	return baseURL + prefix.String() + channelPath, query, err
 }

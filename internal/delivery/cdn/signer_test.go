@@ -51,4 +51,10 @@ func TestCloudFrontQueryHasASignedCustomPolicy(t *testing.T) {
 	require.Equal(t, `{"Statement":[{"Resource":"https://cdn/cdn/private/7.ab.query/*","Condition":{"DateLessThan":{"AWS:EpochTime":1800000000}}}]}`, string(policy))
 	digest := sha1.Sum(policy)
 	require.NoError(t, rsa.VerifyPKCS1v15(&key.PublicKey, crypto.SHA1, digest[:], decodeValue("Signature")))
+
+	_, query, err = signer.SignDirectory("https://cdn", privatePrefix, "/live/shop/", time.Unix(4_000_000_000, 0))
+	require.NoError(t, err)
+	values, err = url.ParseQuery(query)
+	require.NoError(t, err)
+	require.Contains(t, string(decodeValue("Policy")), `{"AWS:EpochTime":2147483646}`)
 }

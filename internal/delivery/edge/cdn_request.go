@@ -30,7 +30,7 @@ var (
 type CDNConfig struct {
 	// Secrets authenticates the CDNs. Without any, a CDN's connections are admitted like those of viewers.
 	Secrets cdn.Secrets
-	// IsShield refuses the playback requests that have no secret.
+	// IsShield refuses the playback requests that have no secret, or a path outside cdn.PathPrefix.
 	IsShield bool
 	// IsClosed reports that the viewers of the named CDN should leave it. It must not block, and may be nil.
 	IsClosed func(name string) bool
@@ -86,6 +86,10 @@ func (s *session) authorizeRequest(request *httpserver.Request, target frontend.
 	case shared == nil:
 		if _, refusal := s.authenticateCache(request, false); refusal != nil {
 			return requestGrant{}, refusal
+		}
+		// A cache would keep the response for longer than the bound of a takedown.
+		if s.shard.edge.channels.config.CDN.IsShield {
+			return requestGrant{}, unknownCDNPathResponse
 		}
 	case isOtherChannel(shared.prefix.ChannelID, entry.ID) && s.shard.edge.isCatalogRecent(now):
 		return requestGrant{}, endedStreamResponse

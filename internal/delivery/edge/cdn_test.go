@@ -124,6 +124,7 @@ func TestSecretIsRequiredOfCachesAndByShields(t *testing.T) {
 			require.Equal(f, http.StatusForbidden, getStatus(sharedPrefix+part, ""), "an earlier request's secret must not count")
 			require.Equal(f, http.StatusForbidden, getStatus(sharedPrefix+part, firstSecret+"a"))
 			require.Equal(f, isShield, getStatus(part, "") == http.StatusForbidden)
+			require.Equal(f, isShield, getStatus(part, firstSecret) == http.StatusNotFound, "a cache would keep this path beyond a takedown")
 		})
 	}
 }
@@ -187,12 +188,19 @@ func TestPrivateChannelNeedsTheAccessKeyOfTheCDN(t *testing.T) {
 			prefix := cdn.Prefix{ChannelID: testChannelID, AccessKey: accessKey}
 			return f.get(prefix.String()+mediaPath+"107.1.m4s", sendSecret(secret)).response().Status()
 		}
-		accessKey := keys.DeriveCDNAccessKey("first", "shoes", testChannelID)
+		deriveAccessKey := func(channel string) string {
+			tokenText, err := keys.Sign(channel, time.Now().Add(time.Hour))
+			require.NoError(f, err)
+			accessKey, err := keys.DeriveCDNAccessKey(tokenText, "first", channel, testChannelID)
+			require.NoError(f, err)
+			return accessKey
+		}
+		accessKey := deriveAccessKey("shoes")
 		require.Equal(f, http.StatusOK, getStatus(accessKey, firstSecret))
 		require.Equal(f, http.StatusForbidden, getStatus(accessKey, secondSecret), "that CDN may verify no signature")
 		require.Equal(f, http.StatusForbidden, getStatus(accessKey, ""))
 		require.Equal(f, http.StatusForbidden, getStatus("", firstSecret))
-		require.Equal(f, http.StatusForbidden, getStatus(keys.DeriveCDNAccessKey("first", "hats", testChannelID), firstSecret))
+		require.Equal(f, http.StatusForbidden, getStatus(deriveAccessKey("hats"), firstSecret))
 	})
 }
 

@@ -193,7 +193,9 @@ func (r *Router) locateChannel(request *playlistRequest, node topology.Node) (lo
 	if granted.ChannelID != 0 {
 		prefix.ChannelID = granted.ChannelID
 	}
-	prefix.AccessKey = r.config.TokenKeys.DeriveCDNAccessKey(pathway.Name, request.Channel, prefix.ChannelID)
+	if prefix.AccessKey, err = r.config.TokenKeys.DeriveCDNAccessKey(request.Token, pathway.Name, request.Channel, prefix.ChannelID); err != nil {
+		return location, err
+	}
 	location.directoryURL, location.query, err = pathway.Signer.SignDirectory(baseURL, prefix, channelPath, cdn.RoundExpiry(granted.Expiry, now))
 	return location, err
 }

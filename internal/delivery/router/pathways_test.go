@@ -147,12 +147,36 @@ func TestPrivateChannelUsesOnlyACDNThatVerifiesSignatures(t *testing.T) {
 	f := newPathwayFixture(t, newTestFleet(2), keys, firstCDN, signing)
 	tokenText, err := keys.Sign("deals", time.Unix(4_000_000_030, 0))
 	require.NoError(t, err)
+	accessKey, err := keys.DeriveCDNAccessKey(tokenText, "second", "deals", 7)
+	require.NoError(t, err)
 	for range 20 {
 		uris, _ := f.join(tokenText, "")
-		require.Regexp(t, `^https://second/video/signed/4000000020\.[0-9a-f]{64}/cdn/private/7\.`+keys.DeriveCDNAccessKey("second", "deals", 7)+`/live/deals/240p.m3u8$`, uris[0])
+		require.Regexp(t, `^https://second/video/signed/4000000020\.[0-9a-f]{64}/cdn/private/7\.`+accessKey+`/live/deals/240p.m3u8$`, uris[0])
 		require.Regexp(t, `^https://edge-00./t/`+tokenText, uris[1])
 	}
 	isPublic = true
 	uris, _ := f.join(tokenText, "")
 	assert.Contains(t, uris, "https://second/video/cdn/7/live/deals/240p.m3u8")
+}
+
+func TestRemovalOfAPlaybackKeyRevokesTheSignedURLsOfItsTokens(t *testing.T) {
+	oldKey, newKey := strings.Repeat("o", token.MinKeySize), strings.Repeat("n", token.MinKeySize)
+	parseKeys := func(lines ...string) *token.Keys {
+		keys, err := token.ParseKeys(strings.Join(lines, "\n"))
+		require.NoError(t, err)
+		return keys
+	}
+	signing := secondCDN
+	signing.Signer = cdn.HMACSigner{Key: []byte("key")}
+	for _, routerKeys := range []*token.Keys{parseKeys(oldKey, newKey), parseKeys(newKey, oldKey)} {
+		for tokenKey, isExpectedValid := range map[string]bool{oldKey: false, newKey: true} {
+			tokenText, err := parseKeys(tokenKey).Sign("deals", time.Unix(4_000_000_000, 0))
+			require.NoError(t, err)
+			uris, _ := newPathwayFixture(t, newTestFleet(2), routerKeys, signing).join(tokenText, "")
+			_, path, _ := strings.Cut(uris[0], cdn.PathPrefix)
+			prefix, _, isValid := cdn.CutPrefix(cdn.PathPrefix + path)
+			require.True(t, isValid, uris[0])
+			assert.Equal(t, isExpectedValid, parseKeys(newKey).VerifyCDNAccessKey(prefix.AccessKey, "second", "deals", 7), "token key %s", tokenKey)
+		}
+	}
 }

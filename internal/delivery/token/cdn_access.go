@@ -14,11 +14,19 @@ import (
 const accessKeySize = 16
 
 // DeriveCDNAccessKey returns the key with which one CDN, which verifies its viewers itself, fetches one private channel.
-func (k *Keys) DeriveCDNAccessKey(cdnName, channel string, channelID uint64) string {
-	return deriveAccessKey(k.set.Keys[0], cdnName, channel, channelID)
+// It depends on the playback key that has signed token, so that the removal of that key revokes both.
+func (k *Keys) DeriveCDNAccessKey(token, cdnName, channel string, channelID uint64) (accessKey string, err error) {
+	for _, key := range k.set.Keys {
+		_, err = jwt.Parse(token, func(*jwt.Token) (any, error) { return key, nil },
+			jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
+		if err == nil {
+			return deriveAccessKey(key, cdnName, channel, channelID), nil
+		}
+	}
+	return "", fmt.Errorf("playback token is invalid: %w", err)
 }
 
-// VerifyCDNAccessKey reports whether DeriveCDNAccessKey returns accessKey with any of the keys.
+// VerifyCDNAccessKey reports whether DeriveCDNAccessKey returns accessKey for a token of any of the keys.
 func (k *Keys) VerifyCDNAccessKey(accessKey, cdnName, channel string, channelID uint64) bool {
 	return slices.ContainsFunc(k.set.Keys, func(key jwt.VerificationKey) bool {
 		return hmac.Equal([]byte(accessKey), []byte(deriveAccessKey(key, cdnName, channel, channelID)))

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/delivery/cdn"
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/wait"
@@ -54,6 +56,9 @@ func (c *Cluster) checkPlayback(ctx context.Context, channelName string) error {
 			_, err = FetchBody(ctx, probeClient, node.URL+path+hls.MultivariantName)
 		case topology.RoleEdge:
 			err = checkMediaPlaylist(ctx, node.URL+path+channel.Ladder[0].Name+".m3u8")
+			if err != nil && strings.Contains(err.Error(), cdn.SecretHeader) {
+				continue // A shield serves only its CDNs, which may not run yet.
+			}
 		}
 		if err != nil {
 			return err

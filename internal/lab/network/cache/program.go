@@ -74,6 +74,8 @@ http {
   access_log statuses.log status buffer=64k flush=100ms;
   client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
   proxy_cache_path objects keys_zone=objects:16m inactive=30s;
+  map $request_uri $is_plain_playlist { ~_HLS_msn=|/index\.m3u8 0; ~/live/.*\.m3u8 1; }
+  proxy_cache_bypass $is_plain_playlist;
   upstream edges { server %s; }
   %s
   server {
@@ -91,7 +93,7 @@ http {
 	started := &program{readCounts: func() (Counts, error) {
 		statuses, err := os.ReadFile(filepath.Join(config.Directory, "statuses.log"))
 		countLines := func(end string) int64 { return int64(bytes.Count(statuses, []byte(end+"\n"))) }
-		return Counts{countLines(""), countLines("MISS") + countLines("EXPIRED")}, err
+		return Counts{countLines(""), countLines("MISS") + countLines("EXPIRED") + countLines("BYPASS")}, err
 	}}
 	return started, started.run(ctx, config, text, "nginx", "-p", config.Directory, "-e", "stderr", "-c")
 }
