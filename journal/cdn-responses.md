@@ -39,3 +39,12 @@ halves a bitrate ceiling each second, which removes the upper rungs from every c
 | **`proxy_cache_lock on`** | 98.9% | 94.1% | 1,690 to 1,700 |
 | With `proxy_cache_lock_timeout 250ms` | 68 to 70% | 94.0 to 94.1% | 1,410 to 1,430 |
 | No lock | 13 to 17% | 28 to 34% | 210 to 250 |
+
+**What following the manual found.** Its recipes were run as written, with Varnish 7.1 and nginx.
+
+| Observation | Cause | Change |
+|---|---|---|
+| 30 concurrent requests for a plain playlist took up to 5.15 s through nginx, and 20 of them over 5 s. | The lock passes on one request for an uncacheable URL every 500 ms. Our players' first URL is unique, so no benchmark showed it. | `proxy_cache_bypass`: at most 0.08 s |
+| Varnish still served media 16 s after its channel was made private, and served `/metrics`. | The recipe forwarded every path, and a recording outside `/cdn/` is cacheable for an hour. | The recipes forward only `/cdn/`. A shield serves no other playback path, and no edge gives its metrics to a request with the secret. Other edges must serve those paths to `vaselka.vcl`. |
+| Varnish cached nothing for a client with a cookie. | Its built-in rules | The recipe removes the field. |
+| A token of the old playback key got a URL that outlived that key's removal. | The access key came from the first playback key. | It comes from the one that signed the token. During a rotation, a cache holds each private channel twice. |

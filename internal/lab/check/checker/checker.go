@@ -151,7 +151,7 @@ func (c *checker) handleResponse(source int, response *history.Response) {
 	}
 	if resource.isOnCDN {
 		c.faults.cdnLifetime = time.Duration(max(c.options.CDNTierCount, 1)) * tierLifetime
-		if response.Status == http.StatusNotFound && response.RetryAfter != "" {
+		if response.Status == http.StatusNotFound && response.RetryAfter != "" && resource.hasAttempt {
 			response.Status = http.StatusServiceUnavailable // The retry-later that a cache can share.
 		}
 	}

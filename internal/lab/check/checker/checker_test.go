@@ -145,7 +145,11 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 		}},
 		"404 on a CDN without Retry-After": {ruleUnclearRefusal, func(f *fixture) {
 			response := f.addBlockingResponse(http.StatusNotFound, millisecond)
-			response.Path = "/cdn/7" + response.Path
+			response.Path = "/cdn/7" + response.Path + "&attempt=0"
+		}},
+		"404 as the retry-later of a stock player on a CDN": {ruleUnclearRefusal, func(f *fixture) {
+			response := f.addBlockingResponse(http.StatusServiceUnavailable, millisecond)
+			response.Status, response.Path = http.StatusNotFound, "/cdn/7"+response.Path
 		}},
 		"cacheable 503": {ruleUnclearRefusal, func(f *fixture) {
 			f.addBlockingResponse(http.StatusServiceUnavailable, millisecond).CacheControl = "max-age=1"
@@ -230,7 +234,7 @@ func TestAllowedBehaviorIsNoViolation(t *testing.T) {
 		},
 		"shared retry-later on a CDN": func(f *fixture) {
 			response := f.addBlockingResponse(http.StatusServiceUnavailable, time.Second)
-			response.Status, response.Path = http.StatusNotFound, "/cdn/7"+response.Path
+			response.Status, response.Path = http.StatusNotFound, "/cdn/7"+response.Path+"&attempt=0"
 		},
 		"retry-later":            func(f *fixture) { f.addBlockingResponse(http.StatusServiceUnavailable, 550*millisecond) },
 		"clock within tolerance": func(f *fixture) { addPlainReload(f, 3, 11, getPartTime(12).Add(50*millisecond)) },

@@ -40,6 +40,8 @@ type resource struct {
 	hasPart bool
 	// isOnCDN and isLongHold report the path's prefixes /cdn/ and /long-hold.
 	isOnCDN, isLongHold bool
+	// hasAttempt reports the parameter with which a player accepts status 404 as a retry-later.
+	hasAttempt bool
 }
 
 // parseResource reports false for a path outside the scheme.
@@ -48,6 +50,7 @@ func parseResource(target string) (resource, bool) {
 	prefix, path, _ := strings.Cut(path, "/live/")
 	result, isValid := parseChannelPath(path, query)
 	result.isOnCDN, result.isLongHold = strings.Contains(prefix, "/cdn/"), strings.HasSuffix(prefix, "/long-hold")
+	result.hasAttempt = strings.Contains("&"+query, "&attempt=")
 	return result, isValid
 }
 
