@@ -131,7 +131,10 @@ func TestStockClientPlaysThroughOrdinaryCaches(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
 	defer cancel()
+	// As in "vaselka up", nodes of other roles follow the edges.
+	slices.Reverse(cluster.Nodes)
 	assert.NoError(t, cluster.WaitUntilPlaying(ctx, "shop"), "vaselka up must start with shields")
+	slices.Reverse(cluster.Nodes)
 
 	t.Run("a cache that forwards every path gets only the health", func(t *testing.T) {
 		for path, expectedStatus := range map[string]int{

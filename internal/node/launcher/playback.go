@@ -57,7 +57,7 @@ func (c *Cluster) checkPlayback(ctx context.Context, channelName string) error {
 		case topology.RoleEdge:
 			err = checkMediaPlaylist(ctx, node.URL+path+channel.Ladder[0].Name+".m3u8")
 			if err != nil && strings.Contains(err.Error(), cdn.SecretHeader) {
-				continue // A shield serves only its CDNs, which may not run yet.
+				err = nil // A shield serves only its CDNs, which may not run yet.
 			}
 		}
 		if err != nil {
