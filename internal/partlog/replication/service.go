@@ -70,7 +70,7 @@ type Service struct {
 	metrics *metrics
 	disk    *disk
 	loop
-	appends       appendQueue
+	writerTasks   writerQueue
 	queueDelay    queueDelayWatchers
 	stopped       chan struct{}
 	watchedStates *metadata.Selection[partlog.State]
@@ -162,7 +162,7 @@ func (s *Service) tick() {
 		s.node.ConfirmBroadcasts(uptime)
 	}
 	s.node.Tick()
-	s.runAppends()
+	s.writerTasks.runTasks()
 	s.disk.reportBlockedWrite()
 	s.metrics.setChannelCounts(s.node.CountChannels())
 	s.metrics.suspendedChannels.Set(float64(s.node.CountSuspendedChannels()))

@@ -283,3 +283,22 @@ func TestChannelResumesAfterAllOriginsHaveDrainedAndOthersHaveStarted(t *testing
 		require.NotEqual(t, first.Timeline, c.acquire(3, channel).Timeline)
 	})
 }
+
+func TestEndHasTheReasonThatWasSetBeforeItInABusyLoop(t *testing.T) {
+	memnet.RunTest(t, func(t *testing.T) {
+		c, writer, records := startBroadcast(t, 3)
+		isBlocked, isReleased := make(chan struct{}), make(chan struct{})
+		go c.origins[0].Confirm([]string{channel}, func(string, partlog.Confirmation) {
+			close(isBlocked)
+			<-isReleased
+		})
+		<-isBlocked
+		part := buildRecord(records[11].NextPosition(), []byte("payload"))
+		require.NoError(t, writer.Append(part))
+		writer.MarkTimedOut()
+		require.NoError(t, writer.Append(&media.Record{Header: media.Header{Position: media.Position{Sequence: part.Sequence + 1}, Kind: media.KindEnd}}))
+		close(isReleased)
+		<-writer.Committed()
+		require.EqualValues(t, partlog.EndTimedOut, (<-writer.Committed()).EndReason)
+	})
+}

@@ -51,7 +51,7 @@ func (w *Writer) Append(record *media.Record) error {
 	record.Timeline, record.Index = w.Timeline, w.nextIndex
 	w.nextIndex++
 	w.uncommittedCount.Add(1)
-	w.service.queueAppend(pendingAppend{w.log, record}, w.isWatched.Load())
+	w.service.queueAppend(func() { w.log.Append(record) }, w.isWatched.Load())
 	return nil
 }
 
@@ -97,14 +97,18 @@ func (w *Writer) Err() error {
 }
 
 // SetStreamKeyID records the key of the broadcast's encoder for later writers.
-func (w *Writer) SetStreamKeyID(id string) { w.service.post(func() { w.log.SetStreamKeyID(id) }) }
+func (w *Writer) SetStreamKeyID(id string) {
+	w.service.queueWriterChange(func() { w.log.SetStreamKeyID(id) })
+}
 
 // SetSource records the source of the parts that are appended next, for the broadcast's later timelines.
-func (w *Writer) SetSource(source media.Source) { w.service.post(func() { w.log.SetSource(source) }) }
+func (w *Writer) SetSource(source media.Source) {
+	w.service.queueWriterChange(func() { w.log.SetSource(source) })
+}
 
 // SetEndReason records the reason for the end that is appended next, or for a Release without one.
 func (w *Writer) SetEndReason(reason partlog.EndReason) {
-	w.service.post(func() { w.log.SetEndReason(reason) })
+	w.service.queueWriterChange(func() { w.log.SetEndReason(reason) })
 }
 
 // MarkTimedOut records that the end which is appended next is due to the idle timeout.
@@ -114,10 +118,10 @@ func (w *Writer) MarkTimedOut() { w.SetEndReason(partlog.EndTimedOut) }
 func (w *Writer) MarkCanceled() { w.SetEndReason(partlog.EndCanceled) }
 
 // MarkUnlisted ends the playlists of a timeline whose end is committed. Its records stay retrievable until Release.
-func (w *Writer) MarkUnlisted() { w.service.post(w.log.MarkUnlisted) }
+func (w *Writer) MarkUnlisted() { w.service.queueWriterChange(w.log.MarkUnlisted) }
 
 // Release stops the writer and ends the timeline: barriers report the channel as absent, and the next Acquire starts
 // a new timeline. Call it when the window has expired after the last record, or when the channel has been deleted.
 // If the timeline has no record and follows an ended one, a new Writer serves that one instead.
 // Release does not block, so the onWriter function may call it.
-func (w *Writer) Release() { go w.service.post(w.log.Release) }
+func (w *Writer) Release() { go w.service.queueWriterChange(w.log.Release) }
