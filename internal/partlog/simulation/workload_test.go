@@ -139,7 +139,9 @@ func (b *broadcast) buildRecord() *recordFacts {
 	case !w.isHealed() && w.drawEvent(0.005):
 		record.Kind, record.Position = media.KindEnd, media.Position{Sequence: record.Sequence + 1}
 	case c.skipsSequences && w.drawEvent(0.1):
-		record.Kind, record.Position = media.KindGap, media.Position{Sequence: record.Sequence + uint64(1+w.random.IntN(5000))}
+		// The first bound is about the step at which the sequence limit is raised, and the second exceeds that limit's distance.
+		skippedCount := w.random.IntN(choose(w, []int{1000, 200_000}))
+		record.Kind, record.Position = media.KindGap, media.Position{Sequence: record.Sequence + uint64(1+skippedCount)}
 	default:
 		record.EndsSegment, record.Payload = record.Part == 4, id
 		record.Parts = []media.RungPart{{Size: len(id), Checksum: media.Checksum(id)}}
