@@ -377,7 +377,7 @@ components:
         source_delay: { type: number, minimum: 0, maximum: 10, description: "Seconds from capture to ingest, for a stream without a clock" }
         public: { type: boolean, description: "Play without a token, in a cluster that has playback keys" }
         history_only: { type: boolean, description: "Record dates, cues and usage, and no media" }
-        recorded_rungs: { type: array, maxItems: 8, items: { type: string }, description: "The rungs to record, which are then always encoded. By default all, as they were broadcast." }
+        recorded_rungs: { type: array, maxItems: 8, items: { type: string }, description: "The rungs to record, which are then always encoded. By default all, as they were broadcast, and 480p is encoded." }
         retention_seconds: { type: integer, minimum: 0, description: The time for which media is kept after its broadcast. The default is 30 days. }
         thinning_seconds: { type: integer, minimum: 0, description: The time after a broadcast from which only `thinned_rung` is kept. By default never. }
         thinned_rung: { type: string, description: By default the highest }

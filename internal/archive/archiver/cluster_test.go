@@ -213,7 +213,7 @@ func (c *testCluster) pushWindow(subscription *testSubscription, sent *media.Rec
 		}
 		subscription.window = append(subscription.window, record)
 	}
-	selectRungs := func(rungs media.RungSet) { c.update(func() { c.selectedRungs = rungs }) }
+	selectRungs := func(rungs, _ media.RungSet) { c.update(func() { c.selectedRungs = rungs }) }
 	subscription.onChange(fanout.View{ChannelID: testID.ChannelID, Window: subscription.window, SelectRungs: selectRungs, FetchPayload: func(_ media.RungSet, position media.Position) {
 		c.update(func() {
 			if record := subscription.window.FindRecord(position); record != nil && record.Payload == nil {

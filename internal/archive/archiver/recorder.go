@@ -39,8 +39,8 @@ type recorder struct {
 	open       chunk
 	flushTime  time.Time
 	hasResumed bool
-	// selectedRungs are those that the subscription was last told to take. It is nil before that.
-	selectedRungs *media.RungSet
+	// selectedRungs are the arguments of the last call of View.SelectRungs. It is nil before that.
+	selectedRungs *[2]media.RungSet
 }
 
 // recordChannel runs until ctx ends.
@@ -108,9 +108,11 @@ func (r *recorder) takeSegments(ctx context.Context) {
 	})
 	r.mutex.Unlock()
 	if last := view.Window.Last(); last != nil {
-		if rungs := r.findChannel(view.ChannelID).Settings.SelectRecordedRungs(last.Ladder); r.selectedRungs == nil || rungs != *r.selectedRungs {
-			view.SelectRungs(rungs)
-			r.selectedRungs = &rungs
+		settings := r.findChannel(view.ChannelID).Settings
+		received, demanded := settings.SelectRecordedRungs(last.Ladder), settings.SelectDefaultRung(last.Ladder)
+		if selection := [2]media.RungSet{received, demanded}; r.selectedRungs == nil || selection != *r.selectedRungs {
+			view.SelectRungs(received, demanded)
+			r.selectedRungs = &selection
 		}
 	}
 	for _, request := range requests {

@@ -12,6 +12,8 @@ import (
 const (
 	defaultRetentionSeconds = 30 * 24 * 3600
 	maxRetentionSeconds     = 100 * 365 * 24 * 3600
+	// defaultEncodedRung keeps the recording of a show without viewers legible.
+	defaultEncodedRung = "480p"
 )
 
 // RecordingSettings says what the archive keeps of a channel's broadcasts. The zero value of each field is its default.
@@ -50,6 +52,14 @@ func (s RecordingSettings) SelectDemandedRungs(ladder media.Ladder) (rungs media
 		rungs |= 1 << ladder.FindNearestRung(name)
 	}
 	return rungs
+}
+
+// SelectDefaultRung returns the rung of ladder that must be encoded while an archiver records it, unless the settings name the rungs.
+func (s RecordingSettings) SelectDefaultRung(ladder media.Ladder) media.RungSet {
+	if s.IsHistoryOnly || len(s.RecordedRungs) > 0 || len(ladder) == 0 {
+		return 0
+	}
+	return 1 << ladder.FindNearestRung(defaultEncodedRung)
 }
 
 func (s RecordingSettings) validate() error {

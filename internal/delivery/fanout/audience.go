@@ -15,7 +15,7 @@ const maxViewerCount = 1 << 24
 // demand describes a channel's viewers at a node and below it. It travels with the barriers.
 type demand struct {
 	viewerCount int
-	// watchedRungs are those that edges hold leases for, with the lowest. It is empty if no edge subscribes.
+	// watchedRungs are those that edges hold leases for, with the lowest if an edge subscribes, and those that archivers demand.
 	watchedRungs media.RungSet
 }
 
@@ -34,7 +34,7 @@ type childDemand struct {
 func (t *tree) sumDemand(now time.Duration, state *channel) demand {
 	a := &state.audience
 	a.children = slices.DeleteFunc(a.children, func(reported childDemand) bool { return now-reported.reportedAt > barrierTimeout })
-	total := demand{viewerCount: int(a.ownCount.Load())}
+	total := demand{viewerCount: int(a.ownCount.Load()), watchedRungs: state.demandedRungs}
 	if t.self.Role == topology.RoleEdge {
 		total.watchedRungs = state.selectLeasedRungs(now)
 	}

@@ -75,8 +75,8 @@ func (t *tree) updateLiveRungs(now time.Duration, state *channel) {
 	}
 }
 
-func (t *tree) selectRungs(now time.Duration, state *channel, rungs media.RungSet) {
-	state.unselectedRungs = ^rungs
+func (t *tree) selectRungs(now time.Duration, state *channel, received, demanded media.RungSet) {
+	state.unselectedRungs, state.demandedRungs = ^received, demanded
 	t.updateLiveRungs(now, state)
 }
 

@@ -137,9 +137,12 @@ func TestArchiverReceivesOnlyItsSelectedRungsAndIsNoAudience(t *testing.T) {
 	s.runFor(time.Second)
 	require.True(t, state.window.Last().HasPayload())
 	for _, rungs := range []media.RungSet{upperRung, 0} {
-		archiver.tree.selectRungs(s.now, state, rungs)
+		archiver.tree.selectRungs(s.now, state, rungs, 0)
 		s.runFor(time.Second)
 		require.Equal(t, (lowestRung|upperRung)&^rungs, state.window.Last().MissingRungs())
 		require.Zero(t, s.writer.tree.sumDemand(s.now, s.writer.channel()))
 	}
+	archiver.tree.selectRungs(s.now, state, media.AllRungs, upperRung)
+	s.runFor(time.Second)
+	require.Equal(t, demand{watchedRungs: upperRung}, s.writer.tree.sumDemand(s.now, s.writer.channel()))
 }

@@ -176,8 +176,8 @@ func (n *Node) bindView(state *channel) View {
 		FetchPayload: func(rungs media.RungSet, position media.Position) {
 			n.update(func(*tree, time.Duration) { state.fetchPayload(rungs, position) })
 		},
-		SelectRungs: func(rungs media.RungSet) {
-			n.update(func(tree *tree, now time.Duration) { tree.selectRungs(now, state, rungs) })
+		SelectRungs: func(received, demanded media.RungSet) {
+			n.update(func(tree *tree, now time.Duration) { tree.selectRungs(now, state, received, demanded) })
 		},
 	}
 }

@@ -107,8 +107,8 @@ type channel struct {
 	// rungLeases holds the time until which each rung is watched, and liveRungs the rungs that the parent pushes.
 	rungLeases [media.MaxRungCount]time.Duration
 	liveRungs  media.RungSet
-	// unselectedRungs is set by View.SelectRungs.
-	unselectedRungs media.RungSet
+	// unselectedRungs and demandedRungs are set by View.SelectRungs.
+	unselectedRungs, demandedRungs media.RungSet
 	// lastPlayed is the newest position whose payload an edge has dropped for its age.
 	lastPlayed media.Position
 	fetches    []fetch

@@ -34,9 +34,9 @@ type View struct {
 	requestRungs func(rungs media.RungSet, start media.Position)
 	// FetchPayload makes an edge fetch rungs of the one record at position. It is nil in the zero View.
 	FetchPayload func(rungs media.RungSet, position media.Position)
-	// SelectRungs makes a node that is neither an edge nor a relay receive only rungs, which may be empty, of each new record.
-	// It is nil in the zero View.
-	SelectRungs func(rungs media.RungSet)
+	// SelectRungs makes a node that is neither an edge nor a relay get only the received rungs, which may be none, of each new record.
+	// A transcoder encodes the demanded ones as if they had a viewer. It is nil in the zero View.
+	SelectRungs func(received, demanded media.RungSet)
 }
 
 // RequestRungs makes an edge receive rungs for RungLeaseDuration, and fetch what it lacks of them in the few seconds
