@@ -68,8 +68,9 @@ func (f *fetcher) sendRequest(ctx context.Context, target *url.URL, timeout time
 	var conn net.Conn
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) { conn = info.Conn },
+		// Fields are encoded before the request is written. With HTTP/2, WroteHeaders follows the write, perhaps after a stall.
+		WroteHeaderField: func(string, []string) { sendTime.Store(int64(history.Now())) },
 		WroteHeaders: func() {
-			sendTime.Store(int64(history.Now()))
 			_, sentSize := measureWireTime(conn)
 			requestEndOffset.Store(sentSize)
 		},
