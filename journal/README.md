@@ -19,6 +19,8 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [WHIP bitrate](whip-bitrate.md) | Who chooses a browser host's bitrate and resolution? |
 | | [Transcoder](transcoder.md) | How does one rendition become a ladder that survives crashes and overload? |
 | | [Pacer](pacer.md) | Why does the transcoder hold decoded pictures? |
+| | [Encoder effort](encoder-effort.md) | Which rungs are encoded, and with how many bits and cores? |
+| | [Deferred pictures](deferred-pictures.md) | What happens to the pictures that a still overtakes? |
 | | [Ingest failover](ingest-failover.md) | How does an encoder follow its writer? |
 | | [Part boundaries](part-boundaries.md) | Where do parts and segments end? |
 | | [Loss marking](loss-marking.md) | When is media lost, and how are frames dated? |
@@ -26,20 +28,31 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Store format](store-format.md) | How are records laid out on disk? |
 | | [Numbered fields](numbered-fields.md) | How do headers and messages gain fields? |
 | | [Data path](origin-data-path.md) | Where do a commit's time and an origin's CPU go? |
+| | [Channel cost](channel-cost.md) | Why does a channel wake an origin only for its records? |
 | | [Placement](placement.md) | Who chooses a channel's stores? |
 | | [Fencing](fencing.md) | How soon may a writer be replaced, and how do numbers keep rising? |
 | | [Collapse](collapse.md) | Why did an overload sustain itself, and what is shed first? |
 | Delivery | [Fan-out tree](fanout-tree.md) | How does an edge find its parent, and know that it is current? |
+| | [Far edges](far-edges.md) | BBR or QUIC, and what does a narrow link shed? |
+| | [Cost of a channel in the tree](fanout-channel-cost.md) | What is sent per pair of nodes, and what per channel? |
 | | [Retention](retention.md) | When do a name's 16 s start? |
 | | [Routing](routing.md) | Which edges serve a channel? |
 | | [Regions](regions.md) | Where is a broadcast stored, and what does a distant etcd cost? |
 | | [Router snapshot](router-snapshot.md) | How does a router select among 1,000 edges without blocking? |
 | | [Playlist shape](playlist-shape.md) | What does a playlist list? |
+| CDNs | [Responses](cdn-responses.md) | What may an ordinary cache share? |
+| | [Audience](cdn-audience.md) | How are viewers counted behind a CDN? |
+| | [Player](cdn-player.md) | When does a player leave a pathway? |
+| Recording | [Archive](archive.md) | How do two archivers write one recording? |
+| | [Replay](replay.md) | How are replays, clips and thumbnails served, and what do they cost live viewers? |
 | Edge | [Requests](edge-requests.md) | How is a held request answered? |
 | | [Server](edge-server.md) | Why an event loop, and not `net/http`? |
 | | [Overload](edge-overload.md) | What does a full edge refuse, and what does it send first? |
 | | [Bitrate ceiling](bitrate-ceiling.md) | How does an edge shed bitrate before viewers? |
 | | [Measured admission](measured-admission.md) | What does a viewer cost, and whose congestion is it? |
+| | [Handshake threads](handshake-threads.md) | What happens when a zone's viewers reconnect to busy edges? |
+| | [Interface window](interface-window.md) | How does an edge stay on time on a full link without a configured rate? |
+| | [Next part](next-part.md) | Why is a playlist update one tag? |
 | | [Slowest 1%](edge-tail.md) | What delays the end of a burst? |
 | | [Send queue](send-queue.md) | Can a playlist wait behind media on a slow link? |
 | | [Link detection](link-detection.md) | Is the edge's link full, or are its viewers slow? |
@@ -77,6 +90,8 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Weak links](player-weak-links.md) | What did the reference mix hide, and what does bitrate cost? |
 | | [Limits of deal reach](player-reach-limits.md) | What is left between the player and the ceiling, and does hedging help? |
 | | [Outages](player-outages.md) | What delays the picture after an outage, and does a warm backup help? |
+| | [Swipes](swipes.md) | What is prefetched, and when does a swipe stay on its edge? |
+| | [Browser sockets](browser-sockets.md) | How does Chromium get a second socket to an edge? |
 | | [Port](player-port.md) | How do two players stay identical? |
 | | [Baselines](player-baselines.md) | How are other players compared fairly? |
 | | [Watch page](watch-page.md) | How does hls.js leave a failed edge? |
