@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"reflect"
 	"strconv"
 	"time"
 
@@ -41,10 +42,27 @@ func (a *Archive) ReadChannel(ctx context.Context, channelID uint64) (channel Ch
 	return channel, err
 }
 
-// WriteChannel replaces the stored channel.
-func (a *Archive) WriteChannel(ctx context.Context, channel Channel) error {
+// UpdateChannel replaces the stored channel, if there is one and it differs. It first schedules a review of every recording.
+func (a *Archive) UpdateChannel(ctx context.Context, channel Channel) error {
+	stored, err := a.ReadChannel(ctx, channel.ID)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	} else if err != nil || reflect.DeepEqual(stored, channel) {
+		return err
+	}
+	const maxWriteCount = 32
+	var group errgroup.Group
+	group.SetLimit(maxWriteCount)
+	for id, err := range a.ListBroadcasts(ctx, channel.ID, nil) {
+		group.Go(func() error {
+			if err != nil {
+				return err
+			}
+			return a.ScheduleReview(ctx, Review{ID: id, DueSeconds: time.Now().Unix() + 1})
+		})
+	}
 	data, err := json.Marshal(channel)
-	if err != nil {
+	if err := errors.Join(err, group.Wait()); err != nil {
 		return err
 	}
 	return a.store.Put(ctx, getChannelKey(channel.ID), data)

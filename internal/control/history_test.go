@@ -1,9 +1,11 @@
 package control
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -175,5 +177,39 @@ func TestUsageIsSummedByChannelAndPeriod(t *testing.T) {
 			_, err := f.client.ListUsage(t.Context(), query)
 			requireStatusCode(t, http.StatusBadRequest, err)
 		}
+	})
+}
+
+func TestConfirmedRetentionOutlastsAnImmediateDeletionOfTheChannel(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f, ctx, store, isStoreDown := newFixture(t), t.Context(), archivetest.NewMemoryStore(), new(atomic.Bool)
+		store.Intercept = func(ctx context.Context, apply func() error) error {
+			if isStoreDown.Load() {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			return apply()
+		}
+		f.Archive = archive.New(store)
+		channel := f.createRecordedChannel(t, "shop")
+		f.recordBroadcast(t, channel, 2, monthEnd, true)
+		patch := admin.SettingsPatch{RetentionSeconds: new(channel.Settings.RetentionSeconds + 1)}
+
+		isStoreDown.Store(true)
+		_, err := f.client.UpdateSettings(ctx, "shop", admin.SettingsPatch{IsPassThrough: new(true)})
+		require.NoError(t, err)
+		_, err = f.client.UpdateSettings(ctx, "shop", patch)
+		require.True(t, admin.IsPending(err), err)
+		isStoreDown.Store(false)
+		_, err = f.client.UpdateSettings(ctx, "shop", patch)
+		require.NoError(t, err)
+
+		isStoreDown.Store(true)
+		require.NoError(t, f.client.DeleteChannel(ctx, "shop"))
+		isStoreDown.Store(false)
+		stored, err := f.Archive.ReadChannel(ctx, channel.ID)
+		require.NoError(t, err)
+		require.Equal(t, *patch.RetentionSeconds, stored.Settings.RetentionSeconds)
 	})
 }

@@ -1,11 +1,17 @@
 package control
 
 import (
+	"context"
 	"net/http"
+	"time"
 
+	"vaselka/internal/archive"
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/control/admin"
 )
+
+// retentionTimeout bounds the wait for the archive. An archiver stores the settings if that fails.
+const retentionTimeout = 2 * time.Second
 
 func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (admin.Channel, error) {
 	makesPrivate := patch.IsPublic != nil && !*patch.IsPublic
@@ -39,9 +45,23 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 	if makesPrivate && entry.Value.RequiresToken() {
 		err = a.confirmPrivacy(request.Context(), entry.Key)
 	}
+	if err == nil && a.Archive != nil && (patch.RetentionSeconds != nil || patch.ThinningSeconds != nil || patch.ThinnedRung != nil) {
+		err = a.confirmRetention(request.Context(), entry)
+	}
 	channel := a.describeChannel(entry, a.buildTrees(entry.Key)[entry.Key])
 	channel.IsPending = err != nil
 	return channel, err
+}
+
+// confirmRetention stores the channel's settings in the archive, where they outlast the channel and the cluster.
+func (a *API) confirmRetention(ctx context.Context, entry channelEntry) error {
+	ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
+	defer cancel()
+	channel := archive.Channel{ID: entry.Value.ID, Name: entry.Key, Settings: entry.Value.Settings.RecordingSettings}
+	if err := a.Archive.UpdateChannel(ctx, channel); err != nil {
+		return newPendingError("the change is recorded, but the archive lacks it, so a deletion of the channel would undo it: %v", err)
+	}
+	return nil
 }
 
 func assignIfSet[T any](target, value *T) {

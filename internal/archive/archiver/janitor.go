@@ -127,41 +127,23 @@ func (j *janitor) isApplied(channel archive.Channel) bool {
 	return reflect.DeepEqual(j.applied[channel.ID], channel)
 }
 
-// syncChannel returns a channel's settings: those of etcd, or the last stored ones if etcd has no such channel. After a change it
-// schedules every recording, and only then stores the new settings.
+// syncChannel returns a channel's settings: those of etcd, which it stores, or the last stored ones if etcd has no such channel.
 func (j *janitor) syncChannel(ctx context.Context, channelID uint64) (archive.Channel, error) {
-	stored, err := j.Archive.ReadChannel(ctx, channelID)
-	current, exists := j.channels[channelID]
-	if !exists || err != nil && !errors.Is(err, archive.ErrNotFound) {
-		return stored, err
+	// A pass can be long, so j.channels only gives the name. Its settings could replace newer ones that a control node has stored.
+	current := j.FindChannel(j.channels[channelID].Name)
+	if current.ID != channelID {
+		return j.Archive.ReadChannel(ctx, channelID)
 	}
-	if err == nil && !reflect.DeepEqual(stored, current) {
-		if err := j.scheduleRecordings(ctx, channelID); err != nil {
-			return current, err
-		}
-		if err := j.Archive.WriteChannel(ctx, current); err != nil {
-			return current, err
-		}
+	if err := j.Archive.UpdateChannel(ctx, current); err != nil {
+		return current, err
+	}
+	if !j.isApplied(current) { // This node or a control node has scheduled the recordings.
+		j.expectReview(archive.Review{DueSeconds: time.Now().Unix() + 1})
 	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	j.applied[channelID] = current
 	return current, nil
-}
-
-func (j *janitor) scheduleRecordings(ctx context.Context, channelID uint64) error {
-	const maxWriteCount = 32
-	var group errgroup.Group
-	group.SetLimit(maxWriteCount)
-	for id, err := range j.Archive.ListBroadcasts(ctx, channelID, nil) {
-		group.Go(func() error {
-			if err != nil {
-				return err
-			}
-			return j.scheduleReview(ctx, archive.Review{ID: id, DueSeconds: time.Now().Unix() + 1})
-		})
-	}
-	return group.Wait()
 }
 
 func (j *janitor) reviewRecording(ctx context.Context, review archive.Review) error {
@@ -189,7 +171,7 @@ func (j *janitor) applyRetention(ctx context.Context, recording *archive.Recordi
 	if err != nil {
 		return time.Time{}, err
 	}
-	// A pass can be long, and its settings are those of its start.
+	// The channel may have been created with this ID since the start of the pass.
 	if current := j.FindChannel(channel.Name); current.ID == channel.ID {
 		channel = current
 	}

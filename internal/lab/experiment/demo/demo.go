@@ -77,7 +77,7 @@ func runCluster(ctx context.Context, config Config) error {
 			if index >= fullyRecordedChannelCount {
 				settings.RecordedRungs = &[]string{"240p"}
 			}
-			if _, err := cluster.Admin.UpdateSettings(ctx, name, settings); err != nil {
+			if _, err := cluster.Admin.UpdateSettings(ctx, name, settings); err != nil && !admin.IsPending(err) {
 				return fmt.Errorf("set the retention of channel %s: %w", name, err)
 			}
 			if _, err := cluster.IssueTokenIfRequired(ctx, name); err != nil {
