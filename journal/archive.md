@@ -64,3 +64,12 @@ of the disk writes: in the first profile, writing the spool was 28% of an archiv
 - **The checker's first run reported 20 parts of another rung.** A replay lists a lower rung where one has stopped, on purpose. The audit now counts that as a gap on the stopped rung.
 - **A new SeaweedFS server delays its second write by 19 s**, which first looked like a hang of the client. It also names Unix sockets in `/tmp` after its ports, so two servers in different network
   namespaces need different ports.
+- **A timeline that one archiver had not seen was discarded from the other's spool.** Placeholders had guessed sequence numbers, and a segment that matched none counted as
+  not needed. On a running cluster, two losses of all origins during an outage of the store lost 20 listed segments and a confirmed cue. The random schedules had missed it, because they never kept
+  the other archiver away for 20 s after the store had returned. A segment now takes over the free placeholders of its gap. Their number is still an estimate of one per second, so a gap
+  across timelines with many shorter segments can lack room for some.
+- **A longer retention was lost if the channel was deleted within 2 s**, or while the archivers were down, because only a janitor stored it. The recordings then expired by the earlier one.
+  A control node now stores it before it confirms the change. Storing it at the deletion instead would let a failed store block a takedown.
+- **An expired recording refused its remaining cues and usage.** With a retention shorter than an outage of the store, a janitor can mark a recording as interrupted and expire it before a spool
+  has delivered its rest. The root now keeps the last sequence number, so the history is still added, once.
+- **The first fixture guarded only the fields of a held, unthinned recording.** Removing any of 13 others, such as `IsDeleted` and `FirstNumber`, passed its test. `version-1.root` sets every field.

@@ -16,12 +16,12 @@ type Batch struct {
 	Segments []SourceSegment
 }
 
-// GetEndSequence returns a media sequence number above those of all segments, or 0 if the recording has none.
+// GetEndSequence returns a media sequence number above those of all segments, expired ones included, or 0 if there are none.
 func (r *Recording) GetEndSequence() uint64 {
 	if last := r.getLastSegment(); last != nil {
 		return last.Sequence + 1
 	}
-	return 0
+	return r.expiredEndSequence
 }
 
 func (r *Recording) getLastSegment() *Segment {
@@ -37,6 +37,8 @@ func (r *Recording) WouldMarkGap(next Descriptor) bool {
 	switch {
 	case next.Sequence < r.GetEndSequence():
 		return false
+	case r.IsExpired:
+		return next.Sequence > r.GetEndSequence()
 	case next.IsMediaLost:
 		return true
 	case last == nil:
@@ -51,7 +53,7 @@ func (r *Recording) WouldMarkGap(next Descriptor) bool {
 func (r *Recording) NeedsSegment(ctx context.Context, offered Descriptor) (bool, error) {
 	switch {
 	case r.IsExpired:
-		return false, nil
+		return !r.IsDeleted && r.EndReason == EndInterrupted && offered.Sequence >= r.GetEndSequence(), nil
 	case offered.IsEnd:
 		return !r.IsEnded || r.EndReason == EndInterrupted, nil
 	case offered.Sequence >= r.GetEndSequence() || r.isBeforeOpenStart(offered.Sequence):
@@ -60,7 +62,8 @@ func (r *Recording) NeedsSegment(ctx context.Context, offered Descriptor) (bool,
 	for stored, err := range r.selectSegments(ctx, matchSequence(offered.Sequence)) {
 		return err == nil && offered.isBetterThan(stored), err
 	}
-	return false, nil
+	firstNumber, endNumber, err := r.findPlaceholders(ctx, offered)
+	return firstNumber < endNumber, err
 }
 
 func matchSequence(sequence uint64) func(span) bool {
@@ -79,6 +82,9 @@ func (r *Recording) Append(ctx context.Context, batch Batch) (next *Recording, i
 		}
 	}
 	object := layOutObject(sources)
+	if r.IsExpired {
+		object.content = nil
+	}
 	if len(object.content) > 0 {
 		if err := r.archive.store.Put(ctx, r.ID.getObjectKey(object.id), object.content...); err != nil {
 			return nil, false, err
@@ -108,15 +114,18 @@ func (r *Recording) Append(ctx context.Context, batch Batch) (next *Recording, i
 	return next, isChanged, err
 }
 
-// addSegment appends a segment that the recording needs, or has it replace a missing or shorter one.
+// addSegment appends a segment that the recording needs, or has it replace a missing or shorter one. An expired recording
+// takes only the dates, the cues and the usage.
 func (r *Recording) addSegment(ctx context.Context, segment Segment, source SourceSegment) error {
 	descriptor, isCounted := source.Describe(), false
-	if segment.Sequence >= r.GetEndSequence() && r.WouldMarkGap(descriptor) {
+	if !r.IsExpired && segment.Sequence >= r.GetEndSequence() && r.WouldMarkGap(descriptor) {
 		r.markMissingSegments(&segment, descriptor.PreviousSequence)
 	}
 	switch {
 	case descriptor.IsEnd:
 		r.IsEnded, r.EndReason = true, cmp.Or(source.Records[0].EndReason, EndRequested)
+	case r.IsExpired:
+		r.expiredEndSequence, segment.Extents = segment.Sequence+1, nil
 	case segment.Sequence >= r.GetEndSequence():
 		if last := r.getLastSegment(); last != nil && last.Format.isEqual(segment.Format) {
 			segment.Format = last.Format
@@ -129,6 +138,9 @@ func (r *Recording) addSegment(ctx context.Context, segment Segment, source Sour
 			return err
 		}
 	default:
+		if err := r.reassignPlaceholders(ctx, descriptor); err != nil {
+			return err
+		}
 		if _, err := r.rewriteSegments(ctx, &r.root, matchSequence(segment.Sequence), func(stored []*Segment) {
 			if stored[0].IsMissing && !segment.IsMissing {
 				r.MissingSegmentCount--

@@ -44,6 +44,7 @@ func (r *Recording) visitFields(f *codec.Fields) {
 	codec.Text(f, 6, &r.thinnedRung)
 	codec.Uint(f, 7, &r.thinnedEndNumber)
 	f.Bool(8, &r.isStartOpen)
+	codec.Uint(f, 9, &r.expiredEndSequence)
 }
 
 func (s *Summary) visitFields(f *codec.Fields) {

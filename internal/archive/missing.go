@@ -61,13 +61,14 @@ func (r *Recording) markMissingSegments(next *Segment, previousSequence uint64) 
 		r.FirstNumber, r.isStartOpen = openStartNumber, true
 	}
 	freeCount := next.Sequence - r.GetEndSequence()
-	headCount := min(uint64((time.Duration(next.firstIndex)*media.PartTarget+time.Second-1)/time.Second), freeCount, maxMissingSegmentCount)
+	headCount := min(estimateSegmentCount(next.firstIndex), freeCount, maxMissingSegmentCount)
 	headDate := next.Date.Add(-time.Duration(headCount) * time.Second)
 	if last != nil {
 		ticks := media.DurationToTicks(headDate.Sub(last.GetEndDate()))
 		tailCount := min(uint64(max(ticks/media.Timescale, 0))+1, freeCount-headCount)
-		if headCount == 0 && previousSequence > last.Sequence {
-			tailCount = min(tailCount, previousSequence-last.Sequence)
+		// A count that exceeds the gap's parts shows that previousSequence belongs to another timeline.
+		if count := previousSequence - last.Sequence; headCount == 0 && previousSequence > last.Sequence && estimateSegmentCount(count) <= tailCount {
+			tailCount = count
 		}
 		r.markMissingAfter(last, tailCount, ticks)
 	}
@@ -87,4 +88,59 @@ func (r *Recording) markMissingAfter(previous *Segment, count uint64, totalTicks
 		})
 		previous = r.getLastSegment()
 	}
+}
+
+// estimateSegmentCount returns the number of segments of a second that recordCount parts fill, rounded up.
+func estimateSegmentCount(recordCount uint64) uint64 {
+	const partsPerSecond = uint64(time.Second / media.PartTarget)
+	return (recordCount + partsPerSecond - 1) / partsPerSecond
+}
+
+// isPlaceholder reports that no archiver has delivered a header of the segment.
+func (s *Segment) isPlaceholder() bool { return s.IsMissing && s.recordCount == 0 }
+
+// findPlaceholders returns the numbers of the placeholders that can stand for offered and its successors, if the index lacks its sequence
+// number. That happens in a gap across timelines, whose sequence numbers were guessed. The range is empty if the index has the number.
+func (r *Recording) findPlaceholders(ctx context.Context, offered Descriptor) (firstNumber, endNumber uint64, _ error) {
+	following, err := r.findOutermost(ctx, &r.root, func(s span) bool { return s.endSequence > offered.Sequence }, false)
+	if err != nil || following == nil || following.Sequence == offered.Sequence || following.Number == r.FirstNumber {
+		return 0, 0, err
+	}
+	firstNumber, endNumber = following.Number, following.Number
+	for ; firstNumber > r.FirstNumber; firstNumber-- {
+		previous, err := r.FindSegment(ctx, firstNumber-1)
+		if err != nil {
+			return 0, 0, err
+		} else if previous.isPlaceholder() {
+			continue
+		}
+		if previous.Timeline != offered.Timeline { // Another archiver may have the start of the timeline.
+			firstNumber += estimateSegmentCount(offered.FirstIndex)
+		}
+		break
+	}
+	if previous, err := r.FindSegment(ctx, endNumber-1); err != nil {
+		return 0, 0, err
+	} else if previous.isPlaceholder() {
+		// The new sequence numbers must stay below that of following.
+		return endNumber - min(endNumber-min(firstNumber, endNumber-1), following.Sequence-offered.Sequence), endNumber, nil
+	} else if following.isPlaceholder() {
+		return endNumber, endNumber + 1, nil
+	}
+	return 0, 0, nil
+}
+
+// reassignPlaceholders gives the result of findPlaceholders consecutive sequence numbers, from that of offered.
+func (r *Recording) reassignPlaceholders(ctx context.Context, offered Descriptor) error {
+	firstNumber, endNumber, err := r.findPlaceholders(ctx, offered)
+	if err != nil || firstNumber == endNumber {
+		return err
+	}
+	_, err = r.rewriteSegments(ctx, &r.root, func(s span) bool { return s.endNumber > firstNumber && s.firstNumber < endNumber }, func(segments []*Segment) {
+		for index, segment := range segments {
+			segments[index] = new(*segment)
+			segments[index].Sequence = offered.Sequence + segment.Number - firstNumber
+		}
+	})
+	return err
 }

@@ -32,6 +32,8 @@ type Recording struct {
 	// thinnedRung and thinnedEndNumber give the target and the progress of the thinning.
 	thinnedRung      string
 	thinnedEndNumber uint64
+	// expiredEndSequence is the result of GetEndSequence once the index is gone.
+	expiredEndSequence uint64
 }
 
 // GetEndNumber returns the number that the next segment will have.

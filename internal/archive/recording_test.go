@@ -3,6 +3,7 @@ package archive_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -147,4 +148,67 @@ func TestEveryCueRevisionIsKept(t *testing.T) {
 	actual, err := archivetest.Write(t, destination, testID, "shop", records).ListCues(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+// buildTimelines returns the segments of consecutive timelines, a second apart. shortCount segments of one part end the first.
+func buildTimelines(shortCount int, partCounts ...int) []archive.SourceSegment {
+	var records []*media.Record
+	date := mediatest.StartDate
+	for index, partCount := range partCounts {
+		log := mediatest.NewLog(testID.BroadcastID+media.TimelineID(index), 100+4000*uint64(index))
+		last := log.AppendParts(partCount)
+		for ; shortCount > 0; shortCount-- {
+			short := *log.Records[0]
+			short.Sequence, short.Index, short.EndsSegment = last.Sequence+1, last.Index+1, true
+			log.Records, last = append(log.Records, &short), &short
+		}
+		for _, record := range log.Records {
+			record.CaptureDate, date = date, date.Add(media.PartTarget)
+		}
+		records, date = append(records, log.Records...), date.Add(time.Second)
+	}
+	return archivetest.SplitIntoSegments(records)
+}
+
+// One archiver has the start and the end of a broadcast, and marks the gap. The other then supplies that, in one of two orders.
+func TestGapAcrossTimelinesIsFilled(t *testing.T) {
+	for name, test := range map[string]struct {
+		segments           []archive.SourceSegment
+		gapStart, gapEnd   int
+		firstSuppliedIndex int
+	}{
+		"unseen timeline":                  {buildTimelines(0, 52, 103, 50), 5, 35, 0},
+		"unseen timeline and a known end":  {buildTimelines(0, 52, 103, 50), 5, 32, 0},
+		"two unseen timelines":             {buildTimelines(0, 52, 103, 31, 50), 11, 42, 0},
+		"unseen timeline across pages":     {buildTimelines(0, 1002, 2003, 2000), 100, 700, 0},
+		"end of an unseen timeline first":  {buildTimelines(0, 52, 103, 50), 11, 35, 20},
+		"short segments before a timeline": {buildTimelines(10, 50, 50), 5, 20, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			destination := archive.New(archivetest.NewMemoryStore())
+			recording, err := destination.ReadOrCreateRecording(t.Context(), testID)
+			require.NoError(t, err)
+			all := test.segments
+			for _, segments := range [][]archive.SourceSegment{all[:test.gapStart], all[test.gapEnd:], all[test.firstSuppliedIndex:], all, all} {
+				for batch := range slices.Chunk(segments, 3) {
+					recording, _, err = recording.Append(t.Context(), archive.Batch{Segments: batch})
+					require.NoError(t, err)
+				}
+			}
+			var expected, actual, sequences []uint64
+			var duration time.Duration
+			for _, segment := range all {
+				expected, duration = append(expected, segment.Records[0].Sequence), duration+segment.Usage.Duration
+			}
+			for _, segment := range listSegments(t, recording) {
+				if sequences = append(sequences, segment.Sequence); !segment.IsMissing {
+					actual = append(actual, segment.Sequence)
+				}
+			}
+			require.Equal(t, expected, actual)
+			require.IsIncreasing(t, sequences)
+			require.Equal(t, len(sequences)-len(actual), recording.MissingSegmentCount)
+			require.Equal(t, duration, recording.SumUsage().Duration)
+		})
+	}
 }

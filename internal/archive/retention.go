@@ -69,7 +69,7 @@ func (r *Recording) MarkInterrupted(ctx context.Context) (*Recording, error) {
 }
 
 func (r *Recording) expire() {
-	r.FirstNumber, r.IsExpired = r.GetEndNumber(), true
+	r.FirstNumber, r.expiredEndSequence, r.IsExpired = r.GetEndNumber(), r.GetEndSequence(), true
 	r.root.children, r.root.segments, r.Ladder, r.garbage = nil, nil, nil, nil
 }
 

@@ -134,3 +134,30 @@ func TestRungsWithEqualBytesAreStoredOnce(t *testing.T) {
 	_, size := store.MeasureObjects("v1/objects/")
 	require.Equal(t, len(records)*records[0].Parts[0].Size, size)
 }
+
+// After an outage of the store, a janitor can take a broadcast for vanished before a spool has delivered its rest.
+func TestExpiredRecordingStillTakesItsHistory(t *testing.T) {
+	store, log := archivetest.NewMemoryStore(), buildLog(200)
+	for index := range 20 {
+		log.Records[50+5*index].Cues = []media.Cue{buildStoredCue(index)}
+	}
+	log.AppendEnd()
+	_, err := archivetest.Write(t, archive.New(store), testID, "shop", log.Records[:15]).MarkInterrupted(t.Context())
+	require.NoError(t, err)
+	expired, _ := applyRetention(t, store, metadata.RecordingSettings{RetentionSeconds: 60}, getDate(600))
+	require.True(t, expired.IsExpired)
+
+	for range 2 {
+		archivetest.Write(t, archive.New(store), testID, "shop", log.Records[:500])
+	}
+	recording := archivetest.Write(t, archive.New(store), testID, "shop", log.Records)
+	require.Equal(t, archive.EndRequested, recording.EndReason)
+	require.Equal(t, getDate(200), recording.EndDate)
+	require.Equal(t, 200*time.Second, recording.SumUsage().Duration)
+	cues, err := recording.ListCues(t.Context())
+	require.NoError(t, err)
+	require.Len(t, cues, 20)
+	require.False(t, recording.HasMedia())
+	objectCount, _ := store.MeasureObjects("v1/objects/")
+	require.Zero(t, objectCount)
+}

@@ -100,7 +100,7 @@ func (r *Recording) moveEndedCues(ctx context.Context) error {
 			ended, endedSize = append(ended, cue), endedSize+cue.MeasureText()+encodingOverhead
 		}
 	}
-	if endedSize <= maxRootCueSize {
+	if endedSize <= maxRootCueSize || r.IsExpired { // A concurrent deleteAllMedia would not know the new page.
 		return nil
 	}
 	object, err := r.archive.writePage(ctx, r.ID, &page{cues: ended})
