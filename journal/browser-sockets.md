@@ -39,8 +39,23 @@ request on each socket that it has left for silence, 10.5 s later.
 The figures are the longest freeze, in one run each. The second row failed because Chromium repeats a request on a new socket when the ping times out. That
 socket stayed idle, died at the next change, and took the place of a fresh one. `swipe=probe` exists so that the request subscribes no edge.
 
-**Open:** the test, with five changes of which three come within 10 s, passed once at `e9436bba` with a freeze of 0.1 s. At `ca14fa41` it froze for 5.5 to 5.7 s in three
-of three runs, while two changes still caused no freeze. The cause is unknown. We suspect that an attempt opens a spare socket, which the next change kills.
-Four changes within 20 s can use up all four sockets in any case. Firefox and Safari have no `credentialless` frames, and keep one socket per edge.
+## The probe must not follow the replacement
 
-**Test.** `TestPageOutlastsSilentChangesOfAddress` in `e2e/watch`.
+The test, with five changes of which three come within 10 s, passed once and then froze for 5.5 to 5.7 s in four of four runs. We suspected a later commit, but a
+trace of the sockets showed a race that had always been there. The freeze came from the *last* change, and lasted until the test ended.
+
+Chromium counts its 10 s from the socket's last *read*, so a dead socket is gone about 21 s after that. The pool counted from each attempt that it gave up. An attempt to return
+to the primary at 17 s thus caused a probe at 30 s, which found no socket and opened an idle one. The fourth change killed that, the active one and the backup's, and the fifth
+killed the last. The pool now probes 10.5 s after the last receipt, and not at all for an attempt that began later. The longest freeze was then 0.1 s in three of three runs.
+
+## The frame belongs to the embedder's document
+
+A framework that renders the whole document removes the frame, whose `fetch` then fails. The pool still preferred it to the socket that had been silent, and with one edge the player
+never played again. It now opens another frame. The frame also has no cookies, so a server at the page's own origin gets only the page's socket.
+`frame-src 'none'` does not apply to `srcdoc`. Trusted Types and a sandbox do forbid the frame, and leave one socket per edge.
+
+## Limits
+
+Four changes within 20 s use up all four sockets: 4 s apart, they froze the page for 6.0 s. Firefox and Safari have no `credentialless` frames, and keep one socket per edge.
+
+**Test.** `TestPageOutlastsSilentChangesOfAddress` and `TestEmbeddedPlayerOutlastsTheLossOfItsFrame` in `e2e/watch`, and `web/test/socket-pool.test.ts`.

@@ -77,7 +77,7 @@ export class FetchDriver implements Driver {
       return reportHeader();
     }
     if (!isMedia) reportHeader();
-    const body = await (isMedia ? this.#readMedia(id, response, reportHeader) : response.text());
+    const body = await (isMedia ? this.#readMedia(id, socket, response, reportHeader) : response.text());
     signal.throwIfAborted();
     this.#transfers.delete(id);
     if (typeof body === "string") return this.core.handlePlaylist(id, body, response.url);
@@ -89,12 +89,13 @@ export class FetchDriver implements Driver {
    * The header is reported after the first read. The browser delivers one TLS record as two events, and the core would
    * take the millisecond between them for the record's time on the link.
    */
-  async #readMedia(request: number, response: Response, reportHeader: () => void): Promise<Uint8Array<ArrayBuffer>> {
+  async #readMedia(request: number, socket: Socket, response: Response, reportHeader: () => void): Promise<Uint8Array<ArrayBuffer>> {
     const [reader, chunks] = [response.body!.getReader(), new Map<number, Uint8Array>()];
     let byteCount = 0;
     for (let result = await reader.read(); !result.done; result = await reader.read()) {
       chunks.set(byteCount, result.value);
       byteCount += result.value.length;
+      socket.recordReceipt();
       this.core.handleProgress(request, byteCount);
       if (chunks.size === 1) reportHeader();
       this.#observer.handleDelivery();

@@ -25,9 +25,11 @@ export interface Socket {
 
 interface SocketState {
   userCount: number;
+  /** When bytes last arrived. */
+  receiptTime: number;
   /** When a user last left for silence, or 0 if there has been an answer since. */
   silenceTime: number;
-  pingTimer?: unknown;
+  pingTimer?: ReturnType<typeof setTimeout>;
 }
 
 /**
@@ -43,6 +45,7 @@ export class SocketPool {
   /** By server and partition. */
   #states = new Map<string, SocketState[]>();
   #frameFetch?: Promise<Fetch>;
+  #frameWindow?: Window;
   #signal;
 
   /** signal removes the frame. */
@@ -52,28 +55,35 @@ export class SocketPool {
 
   /** Returns the socket to server that has the fewest users, and then the one that was silent longest ago. */
   takeSocket(server: string): Socket {
-    const states: SocketState[] = this.#states.get(server) ?? Array.from({ length: partitionCount }, () => ({ userCount: 0, silenceTime: 0 }));
+    // The frame would omit the cookies that a proxy at the page's origin may require.
+    const length = server === location.origin ? 1 : partitionCount;
+    const states: SocketState[] = this.#states.get(server) ?? Array.from({ length }, () => ({ userCount: 0, receiptTime: -Infinity, silenceTime: 0 }));
     this.#states.set(server, states);
     const [state] = [...states].sort((a, b) => a.userCount - b.userCount || a.silenceTime - b.silenceTime);
     const fetchInPartition: Fetch = state === states[0] ? (url, options) => fetch(url, options) : this.#fetchInFrame;
-    let receiptTime = performance.now();
+    const takeTime = performance.now();
     state.userCount++;
     return {
       fetch: fetchInPartition,
-      recordReceipt: () => ([receiptTime, state.silenceTime] = [performance.now(), 0]),
+      recordReceipt: () => ([state.receiptTime, state.silenceTime] = [performance.now(), 0]),
       release: (openURL) => {
+        const [now, pingTime] = [performance.now(), state.receiptTime + pingDelayMs];
         state.userCount--;
-        if (partitionCount === 1 || !openURL || performance.now() < receiptTime + silenceMs) return;
-        state.silenceTime = performance.now();
-        state.pingTimer ||= setTimeout(() => {
-          state.pingTimer = 0;
-          if (state.silenceTime && !this.#signal.aborted) causePing(openURL, fetchInPartition);
-        }, pingDelayMs);
+        if (partitionCount === 1 || !openURL || now < Math.max(takeTime, state.receiptTime) + silenceMs) return;
+        state.silenceTime = now;
+        // A request after pingTime has caused the ping itself. One more could follow the replacement, and open an idle socket.
+        if (takeTime > pingTime) return;
+        clearTimeout(state.pingTimer);
+        state.pingTimer = setTimeout(() => state.silenceTime && !this.#signal.aborted && causePing(openURL, fetchInPartition), pingTime - now);
       },
     };
   }
 
-  #fetchInFrame: Fetch = async (url, options) => (await (this.#frameFetch ??= this.#openFrame()))(url, options);
+  #fetchInFrame: Fetch = async (url, options) => {
+    // The embedder may have removed the frame, and then its fetch fails.
+    if (!this.#frameFetch || this.#frameWindow?.closed) this.#frameFetch = this.#openFrame();
+    return (await this.#frameFetch)(url, options);
+  };
 
   /** The page's own partition takes the frame's place under a policy that forbids it. */
   async #openFrame(): Promise<Fetch> {
@@ -82,8 +92,10 @@ export class SocketPool {
       const frame = Object.assign(document.createElement("iframe"), { credentialless: true, srcdoc: "" });
       frame.style.display = "none";
       this.#signal.addEventListener("abort", () => frame.remove());
-      await new Promise((resolve) => document.documentElement.append(Object.assign(frame, { onload: resolve })));
-      return frame.contentWindow!.fetch.bind(frame.contentWindow);
+      const loading = new Promise((resolve) => document.documentElement.append(Object.assign(frame, { onload: resolve })));
+      const frameWindow = (this.#frameWindow = frame.contentWindow!);
+      await loading;
+      return frameWindow.fetch.bind(frameWindow);
     } catch {
       return (url, options) => fetch(url, options);
     }
