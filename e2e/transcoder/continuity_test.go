@@ -167,6 +167,29 @@ func TestRungsAndEffortFollowTheAudienceWhileTheDecoderRuns(t *testing.T) {
 	})
 }
 
+// A segment has one init section, so a pipeline that starts within it must not change the size of a rung's pictures.
+func TestRestartKeepsTheEncodedRungsUntilTheNextSegment(t *testing.T) {
+	t.Parallel()
+	wrapper, listProcessIDs := wrapFFmpeg(t, "ffmpeg")
+	stepCount := 0
+	outputs := transcodeWithOptions(t, transcodingOptions{executable: wrapper, beforeWrite: func(subject *transcoder.Transcoder, duration int64) {
+		if stepCount == 0 && duration > media.Timescale/2 {
+			subject.SetAudience(media.Audience{})
+			time.Sleep(3 * time.Second) // A new ladder holds its rungs for that long.
+			stepCount++
+		} else if stepCount == 1 && duration > media.Timescale+maxHeldDuration+frameDuration {
+			subject.SetAudience(media.Audience{Rungs: 0b10, ViewerCount: 1})
+			require.NoError(t, syscall.Kill(listProcessIDs("encoder")[1], syscall.SIGKILL))
+			stepCount++
+		}
+	}}, encodeCounter(t, 30, 3, ",scale=256:144"+x264Options))
+	require.Equal(t, 1, outputs.restartCount)
+	require.Equal(t, listIndexes(90), outputs.decodeCounter(t))
+	for index, output := range outputs.pictures {
+		require.Equal(t, index/30 == 1, output.Frames[1].IsSubstitute, "frame %d", index)
+	}
+}
+
 //ci:extended the encoder must start within 0.5 s of its delay
 func TestSlowStartOfTheFirstEncoderLosesNothing(t *testing.T) {
 	t.Parallel()

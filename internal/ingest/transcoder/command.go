@@ -24,8 +24,8 @@ type command struct {
 // audienceCommand precedes a pipeline's first frame, and changes its encoding from the next keyframe.
 type audienceCommand struct {
 	media.Audience
-	// NeedsTracks, in the first one, asks for every rung at least once, because their parameter sets are unknown.
-	NeedsTracks bool `json:",omitempty"`
+	// InitialRungs, in the first one, are encoded until the next segment, whatever the audience.
+	InitialRungs media.RungSet
 }
 
 // pictureCommand decodes its command's data.

@@ -28,6 +28,16 @@ func (f *rungFiller) addTracks(work *job, tracks []media.VideoTrack) []media.Vid
 	return f.declared
 }
 
+// getEncodedRungs returns those of the newest encoder.
+func (f *rungFiller) getEncodedRungs() (rungs media.RungSet) {
+	for index := range f.current {
+		if f.current[index].Rung.IsTranscoded {
+			rungs |= 1 << index
+		}
+	}
+	return rungs
+}
+
 // buildFrames returns a frame like template for each payload, of which the first is not empty. Each keyframe has its parameter
 // sets, for the players that load only one init section.
 func (f *rungFiller) buildFrames(payloads [][]byte, captions []byte, template media.Frame) []media.Frame {

@@ -151,8 +151,8 @@ func (p *pipeline) setAudience(next *audienceCommand) (err error) {
 	// Admission has reserved the cores for this encoding, so it needs no headroom.
 	admitted := encoding{media.RungSet(1<<len(p.job.Rungs) - 1), effortNormal}
 	selected := p.selectEncoding(admitted, time.Now())
-	if next.NeedsTracks {
-		selected.Rungs = admitted.Rungs
+	if initialRungs := next.InitialRungs&admitted.Rungs | 1; initialRungs != selected.Rungs {
+		selected.Rungs, p.selectionTime = initialRungs, time.Time{}
 	}
 	p.encoder, err = startEncoder(&p.group, p.job, selected, p.handleResult)
 	return err

@@ -25,9 +25,9 @@ type run struct {
 	hasFrame                                         bool
 	nextPictureID, nextFrameIndex, nextAudioPosition int64
 	audioFormat                                      *audioFormat
-	// audience is nil until the first command. needsTracks is that of this command.
-	audience    *media.Audience
-	needsTracks bool
+	// audience is nil until the first command. initialRungs are those of this command.
+	audience     *media.Audience
+	initialRungs media.RungSet
 	// resultIndex is the highest of any frame's result. passedPictureID is that frame's picture, which the decoder has passed.
 	resultIndex, passedPictureID int64
 }
@@ -40,7 +40,7 @@ func (t *Transcoder) sendCommands(now time.Time) {
 	}
 	if audience := t.audience.getAudience(now); r.audience == nil || audience != *r.audience {
 		r.audience = &audience
-		r.send(&command{Audience: &audienceCommand{audience, r.needsTracks}})
+		r.send(&command{Audience: &audienceCommand{audience, r.initialRungs}})
 	}
 	for _, frame := range t.audio.frames[t.audio.findFrame(r.nextAudioPosition):] {
 		next := &audioCommand{Position: frame.position}

@@ -180,7 +180,9 @@ func (t *Transcoder) planJob() job {
 // startRun replaces the current run. The caller holds the mutex, and then calls sendCommands.
 func (t *Transcoder) startRun(placed *placement, now time.Time) *run {
 	t.run = &run{placement: placed, commands: make(chan *command, 2*maxQueuedCommandCount), startTime: t.video.decodeTime, resultIndex: -1}
-	if t.run.needsTracks = !t.rungs.job.isEquivalent(&placed.job); t.run.needsTracks {
+	// A pipeline can start within a segment, whose init sections describe the rungs that were encoded at its start.
+	if t.run.initialRungs = t.rungs.getEncodedRungs(); !t.rungs.job.isEquivalent(&placed.job) {
+		t.run.initialRungs = media.AllRungs // Their parameter sets are unknown.
 		t.audience.holdRungs(media.AllRungs, now.Add(startHoldDuration))
 	}
 	t.run.ctx, t.run.stop = context.WithCancelCause(t.ctx)
