@@ -100,12 +100,16 @@ func (a *API) adoptArchivedChannel(ctx context.Context, channel *metadata.Channe
 	} else if err != nil {
 		return err
 	}
+	channel.ID, channel.Settings.RecordingSettings = id, stored.Settings
+	return nil
+}
+
+func (a *API) checkArchivedIDIsUnused(ctx context.Context, id uint64) error {
 	if err := waitUntilConfirmed(ctx, a.Channels.Table); err != nil {
 		return err
 	}
 	if name := a.listChannelNamesByID()[id]; name != "" {
 		return newError(http.StatusConflict, "archived_id is %d, which is the id of channel %q", id, name)
 	}
-	channel.ID, channel.Settings.RecordingSettings = id, stored.Settings
 	return nil
 }

@@ -73,13 +73,15 @@ func (a *API) createChannel(request *http.Request, body admin.CreateChannelReque
 		return admin.IssuedKey{}, err
 	}
 	channel := metadata.Channel{ID: 1 + rand.Uint64N(math.MaxUint64), CreatedAt: key.CreatedAt, StreamKeys: []metadata.StreamKey{key}}
+	var checkID func() error
 	if body.ArchivedID != 0 {
+		checkID = func() error { return a.checkArchivedIDIsUnused(request.Context(), body.ArchivedID) }
 		if err := a.adoptArchivedChannel(request.Context(), &channel, body.ArchivedID); err != nil {
 			return admin.IssuedKey{}, err
 		}
 	}
 	channel.EnforcesTokens, issued.ChannelID = a.TokenKeys != nil, channel.ID
-	isCreated, err := a.Channels.Create(request.Context(), body.Name, channel)
+	isCreated, err := a.Channels.CreateWithUsedID(request.Context(), body.Name, channel, checkID)
 	if err == nil && !isCreated {
 		err = newError(http.StatusConflict, "channel %q already exists", body.Name)
 	}

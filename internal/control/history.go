@@ -142,9 +142,17 @@ func (a *API) updateBroadcast(request *http.Request, patch admin.BroadcastPatch)
 }
 
 func (a *API) deleteBroadcast(request *http.Request, _ noBody) (noBody, error) {
-	recording, err := a.findRecording(request)
-	if err == nil {
-		err = recording.Delete(request.Context())
+	channel, err := a.findChannel(request)
+	if err != nil {
+		return noBody{}, err
+	}
+	recording, err := a.readRecording(request.Context(), channel, request.PathValue("id"))
+	if err != nil {
+		return noBody{}, err
+	}
+	// The request that marked the recording as deleted may have failed before it scheduled the removal of the objects.
+	if err = recording.Delete(request.Context()); err == nil && recording.IsDeleted {
+		err = newUnknownBroadcastError(channel.Key, request.PathValue("id"))
 	}
 	return noBody{}, convertRefusal(err)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -211,5 +212,47 @@ func TestConfirmedRetentionOutlastsAnImmediateDeletionOfTheChannel(t *testing.T)
 		stored, err := f.Archive.ReadChannel(ctx, channel.ID)
 		require.NoError(t, err)
 		require.Equal(t, *patch.RetentionSeconds, stored.Settings.RetentionSeconds)
+	})
+}
+
+func TestRepeatedDeletionSchedulesTheRemovalOfTheMedia(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f, ctx, store := newFixture(t), t.Context(), archivetest.NewMemoryStore()
+		f.Archive = archive.New(store)
+		id := f.recordBroadcast(t, f.createRecordedChannel(t, "shop"), 2, monthEnd, true)
+		require.NoError(t, f.client.DeleteBroadcast(ctx, "shop", id))
+		// This is the state after a failure between the change of the root and the scheduling.
+		for review, err := range f.Archive.ListDueReviews(ctx, time.Now().Add(time.Minute)) {
+			require.NoError(t, err)
+			require.NoError(t, f.Archive.CompleteReview(ctx, review))
+		}
+		requireStatusCode(t, http.StatusNotFound, f.client.DeleteBroadcast(ctx, "shop", id))
+		reviewCount, _ := store.MeasureObjects("v1/reviews/")
+		require.Equal(t, 1, reviewCount)
+	})
+}
+
+func TestConcurrentAdoptionsGiveAnIDToOneChannel(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f, ctx := newArchiveFixture(t), t.Context()
+		channel := f.createRecordedChannel(t, "shop")
+		f.recordBroadcast(t, channel, 2, monthEnd, true)
+		require.NoError(t, f.client.DeleteChannel(ctx, "shop"))
+		var requests sync.WaitGroup
+		var successCount atomic.Int64
+		for _, name := range []string{"a", "b", "c", "d"} {
+			requests.Go(func() {
+				if _, err := f.client.CreateChannel(ctx, admin.CreateChannelRequest{Name: name, ArchivedID: channel.ID}); err == nil {
+					successCount.Add(1)
+				}
+			})
+		}
+		requests.Wait()
+		entries, err := f.Channels.List(ctx)
+		require.NoError(t, err)
+		require.Len(t, entries, 1)
+		require.EqualValues(t, 1, successCount.Load())
 	})
 }

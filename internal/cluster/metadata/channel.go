@@ -108,13 +108,36 @@ func NewChannels(client *Client) *Channels {
 // Create adds a channel, unless its name exists at some time during the call. The write depends on the name's
 // tombstone, so a duplicate that a paused member applies after the channel's deletion does not create it again.
 func (c *Channels) Create(ctx context.Context, name string, channel Channel) (isCreated bool, err error) {
+	return c.CreateWithUsedID(ctx, name, channel, nil)
+}
+
+// CreateWithUsedID is Create for an ID that is not new. checkID, unless it is nil, returns an error if a channel has the ID.
+// It is called again if a concurrent call has used the ID since.
+func (c *Channels) CreateWithUsedID(ctx context.Context, name string, channel Channel, checkID func() error) (isCreated bool, err error) {
 	if err := c.MarkPopulated(ctx); err != nil {
 		return false, err
 	}
-	return c.createChannel(ctx, name, channel)
+	return c.createChannel(ctx, name, channel, checkID)
 }
 
-func (c *Channels) createChannel(ctx context.Context, name string, channel Channel) (isCreated bool, err error) {
+// buildIDClauses returns the clauses that let at most one of the transactions succeed that have called checkID concurrently.
+func (c *Channels) buildIDClauses(ctx context.Context, id uint64, checkID func() error) ([]Clause, error) {
+	if checkID == nil {
+		return nil, nil
+	}
+	key := fmt.Sprint("id=", id) // No channel has this name.
+	tombstone, err := c.tombstones.Get(ctx, key)
+	if err == nil {
+		err = checkID()
+	}
+	if err != nil {
+		return nil, err
+	}
+	write, err := c.tombstones.BuildPut(key, struct{}{})
+	return []Clause{c.tombstones.BuildCondition(key, tombstone.Revision), write}, err
+}
+
+func (c *Channels) createChannel(ctx context.Context, name string, channel Channel, checkID func() error) (isCreated bool, err error) {
 	floor, err := c.tombstones.ReadFloor(ctx)
 	if err != nil {
 		return false, err
@@ -127,7 +150,11 @@ func (c *Channels) createChannel(ctx context.Context, name string, channel Chann
 	if err != nil {
 		return false, err
 	}
-	transaction := c.buildTransaction(name, 0, []Clause{catalogWrite})
+	idClauses, err := c.buildIDClauses(ctx, channel.ID, checkID)
+	if err != nil {
+		return false, err
+	}
+	transaction := c.buildTransaction(name, 0, append(idClauses, catalogWrite))
 	floors, floorKey := c.tombstones.floors()
 	transaction.Compare = append(transaction.Compare,
 		c.tombstones.buildComparison(name, tombstone.Revision), floors.buildComparison(floorKey, floor.Revision))
@@ -138,7 +165,7 @@ func (c *Channels) createChannel(ctx context.Context, name string, channel Chann
 	if latest, err := c.tombstones.Get(ctx, name); err != nil || latest.Revision > tombstone.Revision {
 		return false, err
 	}
-	return c.createChannel(ctx, name, channel) // Tombstones were reclaimed during the call.
+	return c.createChannel(ctx, name, channel, checkID) // Tombstones were reclaimed, or the ID was used, during the call.
 }
 
 // ReclaimTombstones deletes the tombstones that are older than any call of Create, until ctx ends.

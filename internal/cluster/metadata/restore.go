@@ -85,7 +85,7 @@ func (c *Channels) createBatch(ctx context.Context, batch []restoredChannel, flo
 	for index := 0; err == nil && index < len(batch); index++ {
 		item := &batch[index]
 		if item.isCreated = isSwapped; !isSwapped {
-			item.isCreated, err = c.createChannel(ctx, item.name, item.channel)
+			item.isCreated, err = c.createChannel(ctx, item.name, item.channel, nil)
 		}
 	}
 	return err
