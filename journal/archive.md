@@ -73,3 +73,5 @@ of the disk writes: in the first profile, writing the spool was 28% of an archiv
 - **An expired recording refused its remaining cues and usage.** With a retention shorter than an outage of the store, a janitor can mark a recording as interrupted and expire it before a spool
   has delivered its rest. The root now keeps the last sequence number, so the history is still added, once.
 - **The first fixture guarded only the fields of a held, unthinned recording.** Removing any of 13 others, such as `IsDeleted` and `FirstNumber`, passed its test. `version-1.root` sets every field.
+- **Thinning deleted an object that an earlier segment still used.** It looked for other references only behind the thinned range, but a late upload can fill a gap before that range too.
+- **Concurrent requests with one `archived_id` all succeeded**, so channels with different access rules and retentions shared recordings. The creation now depends on a tombstone of the ID.

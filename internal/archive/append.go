@@ -118,6 +118,10 @@ func (r *Recording) Append(ctx context.Context, batch Batch) (next *Recording, i
 // takes only the dates, the cues and the usage.
 func (r *Recording) addSegment(ctx context.Context, segment Segment, source SourceSegment) error {
 	descriptor, isCounted := source.Describe(), false
+	if r.IsThinned {
+		thinned, _ := segment.keepRung(r.thinnedRung)
+		segment = *thinned
+	}
 	if !r.IsExpired && segment.Sequence >= r.GetEndSequence() && r.WouldMarkGap(descriptor) {
 		r.markMissingSegments(&segment, descriptor.PreviousSequence)
 	}

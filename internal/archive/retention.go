@@ -156,7 +156,7 @@ func (r *Recording) trimSegments(ctx context.Context, cutoffDate time.Time) erro
 	return r.discardObjects(ctx, removed)
 }
 
-// discardObjects makes garbage of the objects of consecutive removed segments, unless a later segment is in them too.
+// discardObjects makes garbage of the objects of consecutive removed segments, unless another segment is in them too.
 func (r *Recording) discardObjects(ctx context.Context, removed []*Segment) error {
 	if len(removed) == 0 {
 		return nil
@@ -168,8 +168,8 @@ func (r *Recording) discardObjects(ctx context.Context, removed []*Segment) erro
 		}
 	}
 	// The segments of an object are from one Batch, and those between them can only be gaps or from the other archiver's.
-	nextNumber := removed[len(removed)-1].Number + 1
-	for segment, err := range r.Segments(ctx, nextNumber, nextNumber+maxSegmentCount) {
+	firstNumber, endNumber := removed[0].Number, removed[len(removed)-1].Number+1
+	for segment, err := range r.Segments(ctx, firstNumber-min(firstNumber, maxSegmentCount), endNumber+maxSegmentCount) {
 		if err != nil {
 			return err
 		}

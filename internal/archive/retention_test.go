@@ -161,3 +161,23 @@ func TestExpiredRecordingStillTakesItsHistory(t *testing.T) {
 	objectCount, _ := store.MeasureObjects("v1/objects/")
 	require.Zero(t, objectCount)
 }
+
+func TestLateSegmentsOfAThinnedRecordingKeepOneRung(t *testing.T) {
+	store, log := archivetest.NewMemoryStore(), buildLog(12)
+	log.AppendEnd()
+	destination, segments := archive.New(store), archivetest.SplitIntoSegments(log.Records)
+	archivetest.Write(t, destination, testID, "shop", log.Records[:15])
+	_, err := archivetest.Write(t, destination, testID, "shop", log.Records[30:45]).MarkInterrupted(t.Context())
+	require.NoError(t, err)
+	settings := metadata.RecordingSettings{ThinningSeconds: 60}
+	recording, _ := applyRetention(t, store, settings, getDate(600))
+
+	// One object has segments on both sides of the thinning's progress.
+	_, _, err = recording.Append(t.Context(), archive.Batch{Segments: segments[3:]})
+	require.NoError(t, err)
+	recording, _ = applyRetention(t, store, settings, getDate(600))
+	for _, segment := range listSegments(t, recording) {
+		requireMedia(t, destination, segment, "480p")
+	}
+	require.Equal(t, mediatest.Ladder[1:], recording.Ladder)
+}
