@@ -36,6 +36,7 @@ func RestoreFloor(floor State, backup Numbering, backupTime, now time.Time, rand
 	// The margin covers the timelines that were lost since the backup.
 	discontinuityLimit := min(backup.DiscontinuityLimit+limit/restoredSequenceDivisor, maxInheritedDiscontinuityCount)
 	floor.SequenceLimit, floor.DiscontinuityLimit = max(floor.SequenceLimit, limit), max(floor.DiscontinuityLimit, discontinuityLimit)
+	floor.ShortReserveEnd = floor.SequenceLimit + minSequenceReserve
 	floor.Epoch, floor.IsRestored = floor.Epoch+1+uint64(random%(epochCount-1)), true
 	return floor
 }
@@ -44,6 +45,7 @@ func RestoreFloor(floor State, backup Numbering, backupTime, now time.Time, rand
 func (s State) ApplyRestoredFloor(floor State) (State, bool) {
 	isChanged := s.RestoredEpoch < floor.Epoch
 	s.RestoredSequenceLimit, s.RestoredEpoch = max(s.RestoredSequenceLimit, floor.SequenceLimit), floor.Epoch
+	s.ShortReserveEnd = floor.ShortReserveEnd
 	return s, isChanged
 }
 

@@ -11,6 +11,9 @@ const (
 	sequenceReserve = minSequenceReserve + 800
 	// minSequenceReserve is the distance at which the limit is raised: 24 hours of the shortest segments, 0.5 s.
 	minSequenceReserve = 172_800
+	// shortSequenceReserve replaces sequenceReserve below Numbering.ShortReserveEnd, and lasts for 33 minutes. A lost timeline
+	// skips its reserve, and a second restore of the same backup must start above what followed the first.
+	shortSequenceReserve = 4800
 )
 
 // sequenceEpoch is the origin of the lower bound on a timeline's first sequence number. If etcd's data is lost, the
@@ -37,6 +40,8 @@ type Numbering struct {
 	SequenceLimit uint64 `json:"sequence_limit"`
 	// RestoredSequenceLimit is the floor of a restore that has followed the creation of this state, or 0. The next timeline starts above it.
 	RestoredSequenceLimit uint64 `json:"restored_sequence_limit,omitempty"`
+	// ShortReserveEnd is minSequenceReserve above the floor of the newest restore, or 0.
+	ShortReserveEnd uint64 `json:"short_reserve_end,omitempty"`
 	// DiscontinuityLimit is the highest discontinuity sequence number that a writer may send to a store. An earlier release may omit it.
 	DiscontinuityLimit uint64 `json:"discontinuity_limit,omitempty"`
 	// KnownDiscontinuityCount is the number of a record of the timeline, from which discontinuityReserve counts.
@@ -49,7 +54,7 @@ func (s State) startNumbering(channelID uint64, random uint64, wallTime time.Tim
 	if last := s.decodePreviousHeader(); isEnd(last) {
 		highestSequence = last.Sequence
 	}
-	next := Numbering{Epoch: s.Epoch, RestoredEpoch: s.RestoredEpoch, ChannelFirstSequence: s.ChannelFirstSequence}
+	next := Numbering{Epoch: s.Epoch, RestoredEpoch: s.RestoredEpoch, ChannelFirstSequence: s.ChannelFirstSequence, ShortReserveEnd: s.ShortReserveEnd}
 	next.FirstSequence = max(highestSequence+1, s.RestoredSequenceLimit+1, countSecondsSinceEpoch(wallTime))
 	count, isRestarted := s.selectFirstDiscontinuityCount(channelID, next.FirstSequence)
 	next.FirstDiscontinuityCount, next.KnownDiscontinuityCount, next.DiscontinuityLimit = count, count, count+discontinuityLimitReserve
@@ -63,8 +68,21 @@ func (s State) startNumbering(channelID uint64, random uint64, wallTime time.Tim
 	if channelID != s.ChannelID && !s.IsRestored { // A restored channel may continue the windows from before the restore.
 		next.ChannelFirstSequence = next.FirstSequence
 	}
-	next.SequenceLimit = max(s.SequenceLimit, next.FirstSequence+sequenceReserve)
+	next.SequenceLimit = max(s.SequenceLimit, next.calculateSequenceLimit(next.FirstSequence))
 	return next
+}
+
+// calculateSequenceLimit returns the SequenceLimit that a writer sets when it is at sequence.
+func (n Numbering) calculateSequenceLimit(sequence uint64) uint64 {
+	if sequence < n.ShortReserveEnd {
+		return sequence + shortSequenceReserve
+	}
+	return sequence + sequenceReserve
+}
+
+// isSequenceLimitNear reports whether a writer at sequence must raise SequenceLimit.
+func (n Numbering) isSequenceLimitNear(sequence uint64) bool {
+	return n.calculateSequenceLimit(sequence) > n.SequenceLimit+sequenceReserve-minSequenceReserve
 }
 
 // releaseNumbers returns the numbers between broadcasts. last is the last committed record, or nil. The reserve is given
@@ -72,7 +90,7 @@ func (s State) startNumbering(channelID uint64, random uint64, wallTime time.Tim
 func (n Numbering) releaseNumbers(last *media.Header) Numbering {
 	released := Numbering{
 		Epoch: n.Epoch, RestoredEpoch: n.RestoredEpoch, ChannelFirstSequence: n.ChannelFirstSequence, RestoredSequenceLimit: n.RestoredSequenceLimit,
-		SequenceLimit: n.FirstSequence, DiscontinuityLimit: n.FirstDiscontinuityCount,
+		SequenceLimit: n.FirstSequence, DiscontinuityLimit: n.FirstDiscontinuityCount, ShortReserveEnd: n.ShortReserveEnd,
 	}
 	if last != nil {
 		released.SequenceLimit, released.DiscontinuityLimit = last.Sequence, last.DiscontinuityCount

@@ -111,7 +111,7 @@ func (s State) revertTimeline(reason EndReason) State {
 	ended := s.Predecessor
 	numbering := ended.Numbering
 	numbering.SequenceLimit, numbering.RestoredSequenceLimit = s.SequenceLimit, max(ended.RestoredSequenceLimit, s.RestoredSequenceLimit)
-	numbering.RestoredEpoch = s.RestoredEpoch
+	numbering.RestoredEpoch, numbering.ShortReserveEnd = s.RestoredEpoch, s.ShortReserveEnd
 	s.Numbering, s.FirstIndex, s.PreviousHeader, s.Predecessor = numbering, ended.FirstIndex, ended.PreviousHeader, nil
 	return s.changeBroadcast(predecessorReinstated{ended.Broadcast, reason}).openGeneration(s.Members, s.RequiredStore, s.Arbiters)
 }

@@ -36,8 +36,11 @@ func TestClosedGenerationsCoverTheWindowAndStayBounded(t *testing.T) {
 
 func TestRepeatedRestoreStartsAboveWhatFollowedThePreviousOne(t *testing.T) {
 	const age, interval = 24 * time.Hour, 10 * time.Minute
-	first := estimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.Add(age))
-	require.Greater(t, estimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.Add(age+interval)), first+48_000)
+	state := RestoreFloor(State{}, Numbering{}, sequenceEpoch, sequenceEpoch.Add(age), 1)
+	for range 10 { // Each of these timelines is lost.
+		state.Numbering = state.startNumbering(1, 1, sequenceEpoch.Add(age))
+	}
+	require.Greater(t, estimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.Add(age+interval)), state.SequenceLimit)
 	require.Less(t, estimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.AddDate(10, 0, 0)), uint64(1<<31))
 }
 
@@ -87,4 +90,18 @@ func TestRestoredLimitOutlastsTheBroadcastThatWasRunning(t *testing.T) {
 	state := State{}.startTimeline(1, 2, sequenceEpoch)
 	state.RestoredSequenceLimit = 42_000_000
 	require.EqualValues(t, 42_000_001, state.release(nil, "").startTimeline(1, 3, sequenceEpoch).FirstSequence)
+}
+
+func TestSequenceReserveIsShortOnlyForADayOfSegmentsAfterARestore(t *testing.T) {
+	floor := RestoreFloor(State{}, Numbering{}, sequenceEpoch, sequenceEpoch, 1)
+	existing, _ := State{}.ApplyRestoredFloor(floor)
+	for _, state := range []State{floor, existing} {
+		state.Numbering = state.startNumbering(1, 1, sequenceEpoch).releaseNumbers(nil)
+		next := state.startNumbering(1, 1, sequenceEpoch)
+		require.Equal(t, next.FirstSequence+shortSequenceReserve, next.SequenceLimit)
+		require.False(t, next.isSequenceLimitNear(next.FirstSequence+800))
+		require.True(t, next.isSequenceLimitNear(next.FirstSequence+801))
+		later := floor.SequenceLimit + minSequenceReserve
+		require.Equal(t, later+sequenceReserve, next.calculateSequenceLimit(later))
+	}
 }

@@ -278,12 +278,12 @@ func (w *Writer) updateState() {
 	if last == nil || state.IsClosing {
 		return
 	}
-	isLimitNear := last.Sequence+minSequenceReserve > state.SequenceLimit || !w.canSendDiscontinuity(last.DiscontinuityCount)
+	isLimitNear := state.isSequenceLimitNear(last.Sequence) || !w.canSendDiscontinuity(last.DiscontinuityCount)
 	isCurrent := state.IsEnded() == w.isEndCommitted() && state.StreamKeyID == w.newestStreamKeyID && slices.Equal(state.Ladder, last.Ladder)
 	if !isLimitNear && isCurrent && (state.Phase == PhaseUnlisted) == w.isUnlisted && state.Source == w.newestSource && !state.hasUnrecordedEvents(w.lastCommitted) {
 		return
 	}
-	state.SequenceLimit = max(state.SequenceLimit, last.Sequence+sequenceReserve)
+	state.SequenceLimit = max(state.SequenceLimit, state.calculateSequenceLimit(last.Sequence))
 	state.KnownDiscontinuityCount = max(state.KnownDiscontinuityCount, last.DiscontinuityCount)
 	next := state.changeBroadcast(inputDescribed{last.Ladder, w.newestSource, w.newestStreamKeyID}).recordCommit(w.lastCommitted)
 	if !state.IsEnded() { // An operator may have replaced the reason of a recorded end.

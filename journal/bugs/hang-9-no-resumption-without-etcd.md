@@ -26,5 +26,8 @@ much, and hls.js [scans an array of that length](hang-22-hlsjs-and-large-discont
 (`TestDiscontinuityLimitHoldsWithoutEtcd`). A lost timeline skips 173,000 media sequence numbers, so 2^31 lasts for about 11,000 successive losses beyond one every two days.
 The fixed margin of a restore covers 57 lost timelines instead of 2,000, and that of a backup which is a day old 85 more. It was not raised: a restore starts a new stream, whose URLs do not
 depend on it. The day is simulated with 100 numbers per record; no process has run for a day without etcd.
-The same cost applies to two recoveries from one backup that is a day old. The second starts 51,000 higher if it is 10 minutes later. That covered ten timelines lost in between, and
-now none for the first 35 minutes. Only a playlist URL without `?stream=` can notice. Its test keeps the same number, which is no longer ten reserves.
+
+**Two recoveries from one backup.** With a backup that is a day old, the second starts 51,000 higher if it is 10 minutes later. That had covered ten timelines lost in between, and with the long reserve
+covered none. It was first accepted, as only a playlist URL without `?stream=` can notice. But `scenarios/faults/new-timeline.yaml` does exactly that, and its numbers fell by 116,000. No margin that stays
+below 2^31 grows 36 times as fast. The reserve is therefore 4,800 again for the first 172,800 numbers after a recovery, which needs no clock, and channels outlast only 30 minutes without etcd meanwhile.
+A bound from the surviving members, as for discontinuities, would not cover a restart of all nodes.
