@@ -32,11 +32,13 @@ The targets are 1 s, and 1.5 s for a zone. They are missed. The choice of etcd's
 - An encoder tries the address after the one that failed. With its own region merely first in the list, the failure of that region's last origin sent it to the other regions. Those only
   forward it, with a dial timeout of 300 ms that no handshake between regions meets.
 - The monitor of etcd's leader gave its handshake 150 ms, so it never connected to a leader in another region.
+- After the leader's exit, the second member gave the first 150 ms for a handshake, took it for dead, and campaigned too, 416 ms after it. It now waits for that handshake, whose two round trips cover the first one's election.
 
 ## What remains
 
 - A takeover makes two writes, each of up to 420 ms. One write, a leader in the central region, or a register on the region's origins would each shorten it. None was tried.
-- After the leader's exit, both other members campaigned, since neither completes a handshake with the other in 150 ms.
 - Forwarding an encoder between regions needs timeouts from the round trip. A native encoder needs tiers of addresses.
 - Arbiters are in the writer's region, so nothing fences a lost region, and a viewer's backup edge is in its primary's.
-- In the second run, one far edge twice did not answer a request for a listed 720p part within 2.5 s, 13 and 16 s after its listing. It was not traced.
+- A valid later run lost 144 frames in a gap of 7.1 s when a zone with etcd's leader was killed. It preceded the change to the election, and kept no logs.
+- In the second run, one far edge twice did not answer a request for a listed 720p part within 2.5 s, 13 and 16 s after its listing. That run left no files. A run with too little CPU time for the link emulator
+  had 24 such findings, mostly on rungs that its delays had slowed or shed, and a valid run had none. Two [unanswered fetches](far-edges.md#fetches-that-were-never-answered) could also cause it.

@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"vaselka/internal/transport/wait"
@@ -23,7 +24,7 @@ import (
 const (
 	// campaignInterval is the time that one member has to win before the next tries. One with a shorter log loses.
 	campaignInterval = 150 * time.Millisecond
-	// handshakeTimeout covers a leader in another region.
+	// handshakeTimeout covers a member in another region.
 	handshakeTimeout = 2 * time.Second
 	redialDelay      = 10 * time.Millisecond
 )
@@ -56,9 +57,8 @@ func (m leaderMonitor) replaceAfterExit(ctx context.Context, leader types.ID) {
 		if member.ID == m.server.MemberID() {
 			break
 		}
-		if conn, err := m.dial(ctx, member.ID, campaignInterval); err == nil {
-			_ = conn.Close()
-			wait.Sleep(ctx, campaignInterval)
+		if member.ID != leader {
+			m.waitForCampaign(ctx, member)
 		}
 	}
 	if ctx.Err() == nil {
@@ -70,10 +70,19 @@ func (m leaderMonitor) replaceAfterExit(ctx context.Context, leader types.ID) {
 	}
 }
 
+// waitForCampaign gives member the time to win, if it runs. The handshake adds two round trips, which a distant member needs for
+// its votes and its first heartbeat.
+func (m leaderMonitor) waitForCampaign(ctx context.Context, member *membership.Member) {
+	if conn, err := m.dial(ctx, member); err == nil {
+		_ = conn.Close()
+		wait.Sleep(ctx, campaignInterval)
+	}
+}
+
 // waitForExit holds a connection to the member until its port refuses one, or ctx ends.
 func (m leaderMonitor) waitForExit(ctx context.Context, id types.ID) {
 	for {
-		conn, err := m.dial(ctx, id, handshakeTimeout)
+		conn, err := m.dial(ctx, m.server.Cluster().Member(id))
 		if err == nil {
 			stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 			_, _ = io.Copy(io.Discard, conn) // The member sends nothing.
@@ -86,11 +95,10 @@ func (m leaderMonitor) waitForExit(ctx context.Context, id types.ID) {
 	}
 }
 
-func (m leaderMonitor) dial(ctx context.Context, id types.ID, timeout time.Duration) (net.Conn, error) {
-	member := m.server.Cluster().Member(id)
+func (m leaderMonitor) dial(ctx context.Context, member *membership.Member) (net.Conn, error) {
 	if member == nil {
 		return nil, net.ErrClosed
 	}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: timeout}, Config: m.tlsConfig}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: m.tlsConfig}
 	return dialer.DialContext(ctx, "tcp", strings.TrimPrefix(member.PeerURLs[0], raftScheme))
 }
