@@ -54,7 +54,8 @@ func (c *checker) checkEndOfStream(e *exchange) {
 	}
 	seen := e.channel.streams[e.stream]
 	isRenumbered := seen.isEnded && c.hasReachedDiscontinuityLimit()
-	if !isRenumbered && !c.faults.isDeleted(e.channelName, period{seen.listInstant.time, e.EndTime}) {
+	// A far edge may list the stream once more after its deletion, from a barrier that had passed before.
+	if !isRenumbered && !c.faults.isDeleted(e.channelName, period{seen.listInstant.time.Add(-freshnessBound), e.EndTime}) {
 		c.reportExchange(ruleStreamEnded, e, "%q, although the stream was listed at %v", e.Text, seen.listInstant.time)
 	}
 }

@@ -65,3 +65,13 @@ func (f *fixture) addEndedPlaylist(at time.Duration, stream string, sequence, di
 		"#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n#EXTINF:1,\n%s/240p/%d.m4s\n#EXT-X-ENDLIST\n",
 		sequence, discontinuity, fixtureTimeline, sequence)
 }
+
+func TestDeletionExplainsTheEndOfAStreamThatWasListedWithinTheFreshnessBound(t *testing.T) {
+	for partIndex, expectedCount := range map[int]int{7: 0, 9: 1} {
+		f := newFixture(30)
+		f.playlists[partIndex].Path += "&stream=7"
+		f.addFault(getPartTime(4), getPartTime(5), history.Fault{DeletedChannel: "shop"})
+		f.addBlockingResponse(http.StatusGone, 10*millisecond).Path += "&stream=7"
+		assert.Equal(t, expectedCount, f.check().Promises[P3].ViolationCounts[ruleStreamEnded.name], "listed with part %d", partIndex)
+	}
+}
