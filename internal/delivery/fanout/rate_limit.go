@@ -21,6 +21,8 @@ const (
 	maxLaneBacklog = 500 * time.Millisecond
 	// A limit ends after limitDuration without queueing delay.
 	limitDuration = 30 * time.Second
+	// routeChangeDuration is how long queueing delay must last, with every upper lane idle or at minLaneRate, to count as a longer route.
+	routeChangeDuration = 3 * time.Second
 	// Rates are in bytes per second. maxLaneRate stands for no limit.
 	minLaneRate = 32 << 10
 	maxLaneRate = math.MaxInt32
@@ -31,7 +33,13 @@ const (
 
 // laneRates makes the lanes of the upper rungs yield at a bottleneck, the highest first. Separate connections do not suffice there,
 // because BBR fills the bottleneck's queue, in which barriers, headers and the lowest rung then wait or are dropped.
-type laneRates [laneCount]laneRate
+type laneRates struct {
+	lanes [laneCount]laneRate
+	// minRoundTrip is 0 until the route has become longer. The kernel keeps the minimum of the earlier route for 5 minutes.
+	minRoundTrip time.Duration
+	// unexplainedSince is zero unless the lowest lane has queueing delay that no reduction can remove.
+	unexplainedSince time.Time
+}
 
 type laneRate struct {
 	// limit is 0 until the first reduction.
@@ -46,27 +54,28 @@ type laneRate struct {
 
 // update takes the measurement of a lane that has unacknowledged data. It returns the lane's new limit, or 0 if that is unchanged.
 func (r *laneRates) update(now time.Time, lane int, path wire.Path) (bytesPerSecond int) {
-	rate := &r[lane]
+	rate := &r.lanes[lane]
 	if float64(path.UnsentSize) > path.DeliveryRate*maxLaneBacklog.Seconds() {
 		rate.backlogUntil = now.Add(path.RoundTrip)
 	}
 	if lane == selectLane(lowestRung, true) {
+		r.updateMinRoundTrip(now, lane, path)
 		return 0
 	}
 	if rate.limit != minLaneRate {
 		rate.yieldsUntil = now.Add(2 * path.RoundTrip)
 	}
-	isQueueing := path.RoundTrip-path.MinRoundTrip > maxQueueingDelay
+	isQueueing := r.isQueueing(path)
 	if isQueueing {
 		rate.limitUntil = now.Add(limitDuration)
 	}
 	// At a bottleneck, BBR can settle on less than a lower rung needs. Elsewhere, a backlog is only a slow start.
-	isLowerLate := rate.limit > 0 && slices.ContainsFunc(r[:lane], func(lower laneRate) bool { return now.Before(lower.backlogUntil) })
+	isLowerLate := rate.limit > 0 && slices.ContainsFunc(r.lanes[:lane], func(lower laneRate) bool { return now.Before(lower.backlogUntil) })
 	switch {
 	case rate.limit > 0 && now.After(rate.limitUntil):
 		rate.limit = 0
 		return maxLaneRate
-	case now.Before(rate.nextChangeAt), isQueueing && slices.ContainsFunc(r[lane+1:], func(higher laneRate) bool { return now.Before(higher.yieldsUntil) }):
+	case now.Before(rate.nextChangeAt), isQueueing && r.canHigherLaneYield(now, lane):
 		return 0
 	case isQueueing || isLowerLate:
 		// One sample of the delivery rate can be far too low, and BBR recovers slowly from a low limit.
@@ -78,6 +87,30 @@ func (r *laneRates) update(now time.Time, lane int, path wire.Path) (bytesPerSec
 	}
 	rate.nextChangeAt = now.Add(path.RoundTrip)
 	return int(rate.limit)
+}
+
+func (r *laneRates) isQueueing(path wire.Path) bool {
+	return path.RoundTrip-max(path.MinRoundTrip, r.minRoundTrip) > maxQueueingDelay
+}
+
+func (r *laneRates) canHigherLaneYield(now time.Time, lane int) bool {
+	return slices.ContainsFunc(r.lanes[lane+1:], func(higher laneRate) bool { return now.Before(higher.yieldsUntil) })
+}
+
+// updateMinRoundTrip takes a measurement of the lowest rung's lane, whose round trip is always current. A longer route ends all limits.
+func (r *laneRates) updateMinRoundTrip(now time.Time, lane int, path wire.Path) {
+	r.minRoundTrip = min(r.minRoundTrip, path.RoundTrip)
+	switch {
+	case !r.isQueueing(path) || r.canHigherLaneYield(now, lane):
+		r.unexplainedSince = time.Time{}
+	case r.unexplainedSince.IsZero():
+		r.unexplainedSince = now
+	case now.Sub(r.unexplainedSince) >= routeChangeDuration:
+		r.minRoundTrip = path.RoundTrip
+		for index := range r.lanes {
+			r.lanes[index].limitUntil = time.Time{}
+		}
+	}
 }
 
 // rateLimiter applies laneRates to a bundle's connections. It has a goroutine only while they carry data.

@@ -20,7 +20,7 @@ func TestHighestLaneYieldsToQueueingDelayFirstAndRecovers(t *testing.T) {
 			rates.update(now, 2, path)
 			now = now.Add(path.RoundTrip)
 		}
-		return rates[2].limit, rates[5].limit
+		return rates.lanes[2].limit, rates.lanes[5].limit
 	}
 	lower, higher := measure(maxQueueingDelay/2, 10)
 	require.Zero(t, lower+higher, "a path without a queue has no limit")
@@ -46,6 +46,25 @@ func TestLimitedLaneYieldsToTheBacklogOfALowerOne(t *testing.T) {
 	require.Zero(t, rates.update(now, 1, path))
 	require.Zero(t, rates.update(now, 5, path), "no queue has shown a bottleneck")
 
-	rates[5].limit, rates[5].limitUntil = 1e6, now.Add(limitDuration)
+	rates.lanes[5].limit, rates.lanes[5].limitUntil = 1e6, now.Add(limitDuration)
 	require.InDelta(t, 700e3, rates.update(now, 5, path), 1)
+}
+
+func TestLongerRouteLimitsTheLanesOnlyBriefly(t *testing.T) {
+	var rates laneRates
+	now := time.Now()
+	measure := func(roundTrip, duration time.Duration) (limit float64) {
+		for end := now.Add(duration); now.Before(end); now = now.Add(rateLimitInterval) {
+			for _, lane := range []int{5, 2, 1} {
+				rates.update(now, lane, wire.Path{RoundTrip: roundTrip, MinRoundTrip: 80 * time.Millisecond, DeliveryRate: 1e5})
+			}
+		}
+		return rates.lanes[5].limit + rates.lanes[2].limit
+	}
+	require.Zero(t, measure(80*time.Millisecond, time.Second))
+	require.NotZero(t, measure(200*time.Millisecond, routeChangeDuration))
+	require.Zero(t, measure(200*time.Millisecond, 2*routeChangeDuration))
+	require.NotZero(t, measure(300*time.Millisecond, time.Second), "a queue on the longer route")
+	require.Zero(t, measure(80*time.Millisecond, 2*limitDuration))
+	require.NotZero(t, measure(200*time.Millisecond, time.Second), "a queue after the return to the shorter route")
 }
