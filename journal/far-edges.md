@@ -68,6 +68,18 @@ that still pushes records is now kept for 3 s, which gave 1 to 7%. The rest is t
 
 Shedding is per channel, so that a relay's slow channel does not take a rung from its other channels.
 
+## A longer route
+
+The limiter compared the round trip with the kernel's minimum, which lasts for 5 minutes. With 150 ms added to a link of 80 ms for a minute, every upper rung stayed at the lowest rate
+to the end. Delay that lasts for 3 s although no lane can yield further now becomes the new minimum, until the lowest rung's lane measures less. In one run each, side by side, the
+rungs returned after 30 to 40 s, and the mean bitrate of the run rose from 206 to 344 kbit/s (760 without the delay). A minimum over a short window was not built: it would rise with the queue that the limiter tolerates.
+
+## Fetches that were never answered
+
+Two were found by reading, and each then failed a test. A child keeps 50 payloads that overtake their headers. It dropped the others, and then waited for them
+for good, because their headers promised a push. It now fetches those. And a writer asked its stores for a payload only if it had the header when the fetch arrived. An earlier fetch waited
+for the paced loading of the history, which stops without spare CPU time.
+
 ## The first viewer
 
 A cold start took a TCP and a TLS handshake, a probe, a subscription, and four round trips of slow start for the headers. Standby links remove the

@@ -244,6 +244,7 @@ func (t *tree) discardWindow(state *channel) {
 	t.unsubscribeUpstream(state)
 	state.window, state.listings, state.checkpoints, state.windowEnd = nil, nil, nil, media.Position{}
 	state.lastPlayed, state.earlyPayloads, state.listed = media.Position{}, nil, listedSuffix{}
+	state.route.lastDroppedPayload = media.Position{}
 }
 
 func (c *channel) recordWindowEnd(barrierStart time.Duration) {

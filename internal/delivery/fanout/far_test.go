@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -277,4 +278,29 @@ func TestFarEdgeLeavesARelayThatPushesRecordsOnlyIfItsBarriersStayLate(t *testin
 	s.nodes[relayName].barrierDelay = time.Hour
 	s.runFor(2 * maxCongestionDuration)
 	require.NotEqual(t, relayName, edge.parentName())
+}
+
+func TestPayloadsThatOvertakeTooManyHeadersAreFetchedAgain(t *testing.T) {
+	s := startFarNodes(t, 1, 1, 1, 250*time.Millisecond)
+	edge := s.nodes["edge-000"]
+	state := edge.watchChannel()
+	s.runFor(time.Second)
+	edge.watchUpperRung(time.Second)
+	edge.tree.directory = staticDirectory{topology.RoleRelay: s.directory[topology.RoleRelay]} // No other parent can pass.
+	// After an outage, the connections of the payloads can recover before those of the headers.
+	connection := state.route.parent.link.(*simulatedConnection)
+	connection.lastArrivalAt[1][controlLane] = s.now + time.Second
+	firstIndex := len(s.log.Records)
+	for range maxEarlyPayloadCount {
+		s.commitPart()
+	}
+	edge.watchUpperRung(2 * time.Second)
+	state.lastPlayed = media.Position{Sequence: math.MaxUint64} // The edge keeps what it obtains.
+	for _, record := range s.log.Records[firstIndex:][:maxEarlyPayloadCount] {
+		edge.tree.requestRungs(s.now, state, lowestRung|upperRung, record.Position)
+	}
+	s.runFor(2 * time.Second)
+	for _, record := range s.log.Records[firstIndex:][:maxEarlyPayloadCount] {
+		require.Equal(t, record, state.window.FindRecord(record.Position))
+	}
 }

@@ -56,6 +56,20 @@ func (t *tree) findMissingRecord(name string, payload payloadID) *media.Record {
 	return nil
 }
 
+// listAwaitedRecords returns the window's copies of those records of which a child has fetched a payload that is still missing.
+func (t *tree) listAwaitedRecords(state *channel, records []*media.Record) (awaited []*media.Record) {
+	for _, subscription := range state.subscriptions {
+		for _, payload := range subscription.deferredFetches {
+			missing := t.findMissingRecord(state.name, payload)
+			if missing != nil && !slices.Contains(awaited, missing) &&
+				slices.ContainsFunc(records, func(record *media.Record) bool { return record.Position == payload.position }) {
+				awaited = append(awaited, missing)
+			}
+		}
+	}
+	return awaited
+}
+
 // evictPayloads drops the oldest payloads that exceed the channel's equal share of the budget. A request fetches them
 // again. It modifies the window, and so must precede its publication.
 func (t *tree) evictPayloads(window Window) {

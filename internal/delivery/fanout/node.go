@@ -214,7 +214,15 @@ func (n *Node) Publish(channel string, record *media.Record) {
 // Backfill adds older records to a writer's window, in any order. A record may lack its payload, which a later call
 // then supplies. A record that may not have been committed must be older than one that was published.
 func (n *Node) Backfill(channel string, records []*media.Record) {
-	n.update(func(tree *tree, now time.Duration) { tree.addRecords(tree.useChannel(now, channel), records, false) })
+	var awaited []*media.Record
+	n.update(func(tree *tree, now time.Duration) {
+		state := tree.useChannel(now, channel)
+		tree.addRecords(state, records, false)
+		awaited = tree.listAwaitedRecords(state, records)
+	})
+	for _, record := range awaited {
+		go n.config.Source.RequestPayload(channel, &record.Header) // The caller may be the goroutine that serves the request.
+	}
 }
 
 // Withdraw drops the window of a channel that this origin no longer writes.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -112,4 +113,30 @@ func TestRecordsReachAnEdgeOverSockets(t *testing.T) {
 
 	defer nodes["edge"].Watch("unknown", func(changed View) { absentView.Store(&changed) })()
 	require.Eventually(t, func() bool { return absentView.Load().IsAbsent }, 20*time.Second, 10*time.Millisecond)
+}
+
+// A child's fetch can reach a new writer before the headers of its history.
+func TestWriterLoadsAPayloadThatWasFetchedBeforeItsHeaderArrived(t *testing.T) {
+	source, log := &fixedSource{}, mediatest.NewLog(7, 1000)
+	source.last.Store(log.AppendParts(40))
+	nodes, _ := startNodes(t, source, map[string]topology.Role{"origin": topology.RoleOrigin, "edge": topology.RoleEdge}, "origin", "edge")
+	origin, edge, fetched := nodes["origin"], nodes["edge"], log.Records[0]
+	source.loadRecord = func(index uint64) { origin.Backfill(simulatedChannel, log.Records[index:index+1]) }
+	origin.Backfill(simulatedChannel, log.Records[1:])
+	var view atomic.Pointer[View]
+	defer edge.Watch(simulatedChannel, func(changed View) { view.Store(&changed) })()
+	require.Eventually(t, func() bool { return len(view.Load().Window) > 0 }, 20*time.Second, 10*time.Millisecond)
+
+	edge.Backfill(simulatedChannel, []*media.Record{{Header: fetched.Header}}) // It is from the previous writer.
+	view.Load().FetchPayload(media.AllRungs, fetched.Position)
+	require.Eventually(t, func() (isDeferred bool) {
+		origin.update(func(tree *tree, _ time.Duration) {
+			isDeferred = slices.ContainsFunc(tree.channels[simulatedChannel].subscriptions[0].deferredFetches, func(payload payloadID) bool {
+				return payload.position == fetched.Position
+			})
+		})
+		return isDeferred
+	}, 20*time.Second, 10*time.Millisecond)
+	origin.Backfill(simulatedChannel, []*media.Record{{Header: fetched.Header}})
+	require.Eventually(t, func() bool { return view.Load().Window[0].HasPayload() }, 20*time.Second, 10*time.Millisecond)
 }

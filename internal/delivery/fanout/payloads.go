@@ -8,6 +8,7 @@ import (
 )
 
 // maxEarlyPayloadCount bounds the payloads of a channel that wait for their headers. It is 2 s of five rungs.
+// Further ones are dropped, and fetched once their headers have arrived.
 const maxEarlyPayloadCount = 50
 
 // handleRecord adds a pushed record. The rungs that it lacks follow in typePayload, or need a fetch.
@@ -19,6 +20,9 @@ func (t *tree) handleRecord(now time.Duration, state *channel, received message)
 		return
 	}
 	state.route.parentShedRungs, state.route.lastPushAt = received.shedRungs, now
+	if !state.route.lastDroppedPayload.IsBefore(record.Position) {
+		received.promisedRungs = 0
+	}
 	for rungs := range splitRungs(received.promisedRungs, source.hasLanes) {
 		state.fetches = append(state.fetches, fetch{payloadID: payloadID{record.Position, rungs}, isSent: true, promisedAt: now})
 	}
@@ -33,7 +37,11 @@ func (t *tree) handleRecord(now time.Duration, state *channel, received message)
 func (t *tree) handlePayload(now time.Duration, state *channel, received message) {
 	position := received.payload.position
 	if last := state.window.Last(); last == nil || last.IsBefore(position) {
-		state.earlyPayloads = appendBounded(state.earlyPayloads, received, maxEarlyPayloadCount)
+		if len(state.earlyPayloads) < maxEarlyPayloadCount {
+			state.earlyPayloads = append(state.earlyPayloads, received)
+		} else if state.route.lastDroppedPayload.IsBefore(position) {
+			state.route.lastDroppedPayload = position
+		}
 		return
 	}
 	known := state.window.FindRecord(position)

@@ -53,6 +53,8 @@ type route struct {
 	// lastPushAt is the arrival of the newest pushed record, and parentShedRungs is from it.
 	lastPushAt      time.Duration
 	parentShedRungs media.RungSet
+	// lastDroppedPayload is the newest position of a payload that found channel.earlyPayloads full. The parent will not push it again.
+	lastDroppedPayload media.Position
 	// roundTrip is the least time that a barrier takes. nextBarrierAt is used only if that shortens the interval.
 	roundTrip, nextBarrierAt time.Duration
 	// isFallback reports that an edge uses an origin only because no relay passed.
