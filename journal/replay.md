@@ -18,6 +18,13 @@ Stock players get the whole playlist. Each line of this table was a failure of a
 | `EXT-X-START:TIME-OFFSET=0` | Shaka ignores 0 | 0.001 |
 | Backup variants for ffmpeg | It loads all of them, and logs an error for the second host | One edge |
 
+`EVENT` was tried again together with `EXT-X-START`. Shaka 5.3.8 then showed every second, but after a seek to the end of its range it stayed there for the remaining 48 s of the run.
+hls.js 1.7.4 that waits before two gaps aborts its request for the segment after them, and continues with the next one (3 of 3 pages).
+
+A clip by cue first took the cue's dates from the state that the request found, which is up to 3 s old. Right after a deal of 10 minutes sold out, the answer was 409 with a
+`Retry-After` of 10 minutes, and right after its start 404. Such a request now waits until the recording reaches its own arrival, and reads the cue again from each state.
+On a running show, an unknown cue's 404 and a running deal's 409 take up to 3 s in return.
+
 ffmpeg keeps the first init section of a playlist. Its segments therefore carry their parameter sets from the first change on, under other names. All others get the bytes that were broadcast.
 
 A segment that was cut short can be replaced by a longer one from the other archiver. A checksum in each name would make the playlist incompressible, so a name has the

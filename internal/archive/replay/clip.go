@@ -73,12 +73,9 @@ type clipPiece struct {
 
 // selectClipRange returns the segments of a clip, once all of them are recorded.
 func (s *Service) selectClipRange(ctx context.Context, recording *archive.Recording, request *request) (*archive.Recording, segmentRange, error) {
-	startDate, endDate, err := s.resolveDates(ctx, recording, request.selection)
+	recording, startDate, endDate, err := s.waitForSelection(ctx, recording, request, true)
 	if err == nil && endDate.IsZero() && !recording.IsEnded {
 		err = newRefusal(http.StatusConflict, "end_date is missing, and the broadcast has not ended: the recording ends at %s so far", formatDate(recording.EndDate))
-	}
-	if err == nil {
-		recording, err = s.waitForDate(ctx, recording, request, endDate)
 	}
 	if err != nil {
 		return nil, segmentRange{}, err

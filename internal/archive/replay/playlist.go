@@ -26,10 +26,7 @@ const (
 
 // selectPlaylistRange returns the segments that a request's playlists list.
 func (s *Service) selectPlaylistRange(ctx context.Context, recording *archive.Recording, request *request) (*archive.Recording, segmentRange, error) {
-	startDate, endDate, err := s.resolveDates(ctx, recording, request.selection)
-	if err == nil {
-		recording, err = s.waitForDate(ctx, recording, request, startDate.Add(time.Microsecond))
-	}
+	recording, startDate, endDate, err := s.waitForSelection(ctx, recording, request, false)
 	if err != nil {
 		return nil, segmentRange{}, err
 	}

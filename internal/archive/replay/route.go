@@ -55,8 +55,13 @@ func (s *Service) buildRoute(ctx context.Context, original frontend.ReplayReques
 	// The router makes the checks that need only the index, so that a refusal takes one request.
 	switch request.kind {
 	case kindClip:
-		if request.cueID == "" && request.endDate.IsZero() && !recording.IsEnded {
-			request.endDate = recording.EndDate // The file must not grow between two requests for its ranges.
+		if request.cueID == "" && request.endDate.IsZero() {
+			if recording, _, _, err = s.waitForSelection(ctx, recording, request, false); err != nil {
+				return nil, err
+			}
+			if !recording.IsEnded {
+				request.endDate = recording.EndDate // The file must not grow between two requests for its ranges.
+			}
 		}
 		if request.rung != "" {
 			_, err = findRung(recording, request.rung)

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -110,10 +111,39 @@ func isAccessPoint(segment *archive.Segment) bool {
 	return true
 }
 
+// waitForSelection returns the dates of a request's selection, and a state of the recording that has its first frame, or with needsEnd its last.
+func (s *Service) waitForSelection(ctx context.Context, recording *archive.Recording, request *request, needsEnd bool) (
+	_ *archive.Recording, startDate, endDate time.Time, err error,
+) {
+	arrivalDate := time.Now()
+	recording, err = s.waitForRecording(ctx, recording, request, func(recording *archive.Recording) (date time.Time, err error) {
+		startDate, endDate, err = s.resolveDates(ctx, recording, request.selection)
+		if date = startDate.Add(time.Microsecond); needsEnd && !endDate.IsZero() {
+			date = endDate
+		}
+		// The cue may have started or ended in the seconds that the recording still lacks.
+		_, isUnknown := errors.AsType[refusal](err)
+		delay := arrivalDate.Sub(recording.EndDate)
+		if request.cueID != "" && (isUnknown || date.After(arrivalDate)) && !recording.IsEnded && delay > 0 && delay <= maxRecordingDelay {
+			return arrivalDate, nil
+		}
+		return date, err
+	})
+	return recording, startDate, endDate, err
+}
+
 // waitForDate returns a state of the recording that has ended or reaches date, which a client may have seen live a moment ago.
-func (s *Service) waitForDate(ctx context.Context, recording *archive.Recording, request *request, date time.Time) (_ *archive.Recording, err error) {
-	if recording.IsEnded || !recording.EndDate.Before(date) {
-		return recording, nil
+func (s *Service) waitForDate(ctx context.Context, recording *archive.Recording, request *request, date time.Time) (*archive.Recording, error) {
+	return s.waitForRecording(ctx, recording, request, func(*archive.Recording) (time.Time, error) { return date, nil })
+}
+
+// waitForRecording returns the first state of the recording that has ended, or reaches the date that findDate returns for that state.
+func (s *Service) waitForRecording(
+	ctx context.Context, recording *archive.Recording, request *request, findDate func(*archive.Recording) (time.Time, error),
+) (*archive.Recording, error) {
+	date, err := findDate(recording)
+	if err != nil || recording.IsEnded || !recording.EndDate.Before(date) {
+		return recording, err
 	}
 	// At an edge, a request that waits takes one of its worker's loads. Clients that come from a router have waited there.
 	mayWait := s.waitingCount.Add(1) <= maxLoadCount/4 || request.isAtRouter
@@ -121,11 +151,14 @@ func (s *Service) waitForDate(ctx context.Context, recording *archive.Recording,
 	for deadline := time.Now().Add(maxRecordingDelay); err == nil && !recording.IsEnded && recording.EndDate.Before(date); {
 		if remaining := date.Sub(recording.EndDate); !mayWait || remaining > maxRecordingDelay || time.Now().After(deadline) {
 			message := "the recording does not reach " + formatDate(date) + " yet: it ends at " + formatDate(recording.EndDate)
-			return nil, refusal{frontend.NewError(http.StatusConflict, message, httpserver.Field{Name: "Retry-After", Value: strconv.Itoa(int(remaining.Seconds()) + 1)})}
+			retrySeconds := int(min(remaining, maxClipDuration).Seconds()) + 1
+			return nil, refusal{frontend.NewError(http.StatusConflict, message, httpserver.Field{Name: "Retry-After", Value: strconv.Itoa(retrySeconds)})}
 		}
 		time.Sleep(pollInterval)
 		s.states.expireEntry(recording.ID, pollInterval)
-		recording, err = s.readRecording(ctx, recording.ID)
+		if recording, err = s.readRecording(ctx, recording.ID); err == nil {
+			date, err = findDate(recording)
+		}
 	}
 	return recording, err
 }
