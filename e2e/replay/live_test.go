@@ -135,8 +135,18 @@ func TestStockPlayersFollowARecordingThatGrowsAndEnds(t *testing.T) {
 	s.addCounter(8, "", 72)
 	s.writeRecords()
 	harness.WaitForAnswer(t, s.formatURL("index.m3u8"), http.StatusOK, "")
+	configuredShaka := stockPlayer{"Shaka with a fixed window", stockPlayers[1].scriptPath,
+		strings.Replace(stockPlayers[1].start, "await", `player.configure("manifest.availabilityWindowOverride", Infinity); await`, 1)}
+	players := []struct {
+		stockPlayer
+		skippableSeconds []int
+	}{
+		{stockPlayers[0], []int{12}},                  // It aborts the segment after a gap at which it waits, and does not load it again.
+		{stockPlayers[1], []int{0, 1, 2, 3, 4, 5, 6}}, // It assumes that the start of the playlist expires, and seeks 5 s beyond that.
+		{configuredShaka, nil},
+	}
 	var pages []browser.Page
-	for _, player := range stockPlayers[:2] {
+	for _, player := range players {
 		pages = append(pages, player.openPage(t, s.formatURL("")))
 	}
 	waitForSecond := func(second float64) {
@@ -156,8 +166,16 @@ func TestStockPlayersFollowARecordingThatGrowsAndEnds(t *testing.T) {
 	s.writeRecords()
 	waitForSecond(15.5)
 	s.writeEnd()
+	var expected []int
+	for index := range 16 * frameRate {
+		if index < 10*frameRate || index >= 12*frameRate {
+			expected = append(expected, index)
+		}
+	}
 	for index, page := range pages {
-		harness.WaitForScript(t, page, "video.ended")
-		assert.IsNonDecreasing(t, removeGray(harness.EvaluateScript[[]int](t, page, "shown.map(({ index }) => index)")), stockPlayers[index].name)
+		t.Run(players[index].name, func(t *testing.T) {
+			harness.WaitForScript(t, page, "video.ended")
+			checkShownIndexes(t, page, expected, players[index].skippableSeconds...)
+		})
 	}
 }

@@ -51,8 +51,8 @@ const observeFramesScript = `{
 	observe();
 }`
 
-// checkShownIndexes allows dropped frames, but no second that is missing.
-func checkShownIndexes(t *testing.T, page browser.Page, expected []int) {
+// checkShownIndexes allows dropped frames, but no missing second other than skippableSeconds.
+func checkShownIndexes(t *testing.T, page browser.Page, expected []int, skippableSeconds ...int) {
 	shown := slices.Compact(removeGray(harness.EvaluateScript[[]int](t, page, "shown.map(({ index }) => index)")))
 	assert.True(t, slices.IsSorted(shown), "the order of %v", shown)
 	assert.Subset(t, expected, shown)
@@ -60,7 +60,7 @@ func checkShownIndexes(t *testing.T, page browser.Page, expected []int) {
 		for _, index := range indexes {
 			seconds = append(seconds, index/frameRate)
 		}
-		return slices.Compact(seconds)
+		return slices.DeleteFunc(slices.Compact(seconds), func(second int) bool { return slices.Contains(skippableSeconds, second) })
 	}
 	assert.Equal(t, listSeconds(expected), listSeconds(shown))
 }
