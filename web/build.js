@@ -26,7 +26,11 @@ function listNames(paths) {
 }
 
 /** These files are behind no public interface, and use only the browser APIs that TypeScript declares. */
-const internalPathPattern = /^player\/(core\/|(activity|element-controller|fetch-driver|media-buffer|reporter|socket-pool|source-playback)\.ts)/;
+const internalFileNames = [
+  "activity", "boxes", "element-controller", "fetch-driver", "media-buffer", "reporter", "rotator", "socket-pool", "source-playback", "source-writer",
+  "replay/selection", "replay/source-replay",
+];
+const internalPathPattern = new RegExp(`^player/(core/|(${internalFileNames.join("|")})\\.ts)`);
 const sharedNames = listNames([
   ...[...moduleNames, ...pageNames, "assets"].flatMap(listSources).filter((path) => !internalPathPattern.test(path)),
   ...listSources("node_modules/typescript/lib").filter((path) => /\/lib\.[^/]*\.d\.ts$/.test(path)),
@@ -48,11 +52,15 @@ function bundleSource(entryPoint) {
  */
 function renderPage(name) {
   const path = `${name}/${name}`;
+  // Only these two characters need an escape in a data URL within an attribute, and the rest compresses like the page's other markup.
+  const icon = readFileSync("assets/icon.svg", "utf8").trim().replaceAll('"', "'").replaceAll("#", "%23");
   /** @type {Record<string, string>} */
   const values = {
-    icon: encodeURIComponent(readFileSync("assets/icon.svg", "utf8")), style: bundleSource(`${path}.css`), script: bundleSource(`${path}.ts`),
+    icon, style: bundleSource(`${path}.css`), script: bundleSource(`${path}.ts`),
   };
-  return readFileSync(`${path}.html`, "utf8").replace(/^ +/gm, "").replace(/{{(\w+)}}/g, (_, key) => values[key]);
+  // A line break between two tags can be a visible space, except on the watch page, whose elements are all blocks or flex or grid items.
+  const markup = readFileSync(`${path}.html`, "utf8").replace(/^ +/gm, "");
+  return (name === "watch" ? markup.replaceAll(">\n<", "><") : markup).replace(/{{(\w+)}}/g, (_, key) => values[key]);
 }
 
 const command = process.argv[2];
