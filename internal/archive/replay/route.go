@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"vaselka/internal/archive"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/transport/httpserver"
 )
@@ -35,6 +36,15 @@ func (s *Service) countResponse(response *httpserver.Response) {
 	s.sentSize.Add(float64(max(response.BodySize(), 0)))
 }
 
+// setClipEnd gives a clip of a running show the end of its newest media, because the file must not grow between two requests for its ranges.
+func (s *Service) setClipEnd(ctx context.Context, recording *archive.Recording, request *request) (*archive.Recording, error) {
+	recording, selected, err := s.selectPlaylistRange(ctx, recording, request)
+	if err == nil && !recording.IsEnded {
+		request.endDate, err = findMediaEnd(ctx, recording, selected.firstNumber, selected.endNumber)
+	}
+	return recording, err
+}
+
 func (s *Service) buildRoute(ctx context.Context, original frontend.ReplayRequest, selectBaseURLs func() []string) (*httpserver.Response, error) {
 	request, err := parseRequest(original)
 	if err != nil {
@@ -56,11 +66,8 @@ func (s *Service) buildRoute(ctx context.Context, original frontend.ReplayReques
 	switch request.kind {
 	case kindClip:
 		if request.cueID == "" && request.endDate.IsZero() {
-			if recording, _, _, err = s.waitForSelection(ctx, recording, request, false); err != nil {
+			if recording, err = s.setClipEnd(ctx, recording, request); err != nil {
 				return nil, err
-			}
-			if !recording.IsEnded {
-				request.endDate = recording.EndDate // The file must not grow between two requests for its ranges.
 			}
 		}
 		if request.rung != "" {

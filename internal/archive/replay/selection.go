@@ -102,6 +102,19 @@ func trimFinalGaps(ctx context.Context, recording *archive.Recording, firstNumbe
 	return endNumber, nil
 }
 
+// findMediaEnd returns the date at which a range ends after trimFinalGaps.
+func findMediaEnd(ctx context.Context, recording *archive.Recording, firstNumber, endNumber uint64) (time.Time, error) {
+	endNumber, err := trimFinalGaps(ctx, recording, firstNumber, endNumber)
+	if err != nil {
+		return time.Time{}, err
+	}
+	last, err := recording.FindSegment(ctx, endNumber-1)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return last.GetEndDate(), nil
+}
+
 func isAccessPoint(segment *archive.Segment) bool {
 	for _, extent := range segment.Extents {
 		if extent.Size > 0 && !extent.IsIndependent {

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,4 +53,17 @@ func TestRequestsWaitForWhatHappenedJustBeforeThem(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestClipOfARunningShowLeavesOutTheHostsLastAbsence(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(3, true)
+	log.appendGap()
+	log.appendGap()
+	f := startFixture(t, "", log)
+	recorder := httptest.NewRecorder()
+	httpserver.Endpoint(func(_ *httpserver.Request, respond func(*httpserver.Response)) {
+		respond(f.route("latest/clip.mp4", "", ""))
+	}).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/", nil))
+	assert.Equal(t, "http://a/00000000000000a1/clip.mp4?end_date="+formatOffsetDate(3), recorder.Header().Get("Location"))
 }

@@ -128,15 +128,7 @@ func findPlayableEnd(ctx context.Context, recording *archive.Recording) (time.Ti
 	if !recording.IsEnded {
 		return recording.EndDate, nil
 	}
-	endNumber, err := trimFinalGaps(ctx, recording, recording.FirstNumber, recording.GetEndNumber())
-	if err != nil {
-		return time.Time{}, err
-	}
-	last, err := recording.FindSegment(ctx, endNumber-1)
-	if err != nil {
-		return time.Time{}, err
-	}
-	return last.GetEndDate(), nil
+	return findMediaEnd(ctx, recording, recording.FirstNumber, recording.GetEndNumber())
 }
 
 // findWindowStart returns the number of a window's first segment, which is the end of the recording for a later date.
