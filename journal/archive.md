@@ -67,7 +67,7 @@ of the disk writes: in the first profile, writing the spool was 28% of an archiv
 - **A timeline that one archiver had not seen was discarded from the other's spool.** Placeholders had guessed sequence numbers, and a segment that matched none counted as
   not needed. On a running cluster, two losses of all origins during an outage of the store lost 20 listed segments and a confirmed cue. The random schedules had missed it, because they never kept
   the other archiver away for 20 s after the store had returned. A segment now takes over the free placeholders of its gap. Their number is still an estimate of one per second, so a gap
-  across timelines with many shorter segments can lack room for some.
+  across timelines with many shorter segments can lack room for some. Those are left out, and count as one missing segment.
 - **A longer retention was lost if the channel was deleted within 2 s**, or while the archivers were down, because only a janitor stored it. The recordings then expired by the earlier one.
   A control node now stores it before it confirms the change. Storing it at the deletion instead would let a failed store block a takedown.
 - **An expired recording refused its remaining cues and usage.** With a retention shorter than an outage of the store, a janitor can mark a recording as interrupted and expire it before a spool

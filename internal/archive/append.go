@@ -62,7 +62,11 @@ func (r *Recording) NeedsSegment(ctx context.Context, offered Descriptor) (bool,
 	for stored, err := range r.selectSegments(ctx, matchSequence(offered.Sequence)) {
 		return err == nil && offered.isBetterThan(stored), err
 	}
-	firstNumber, endNumber, err := r.findPlaceholders(ctx, offered)
+	following, err := r.findFollowingSegment(ctx, offered.Sequence)
+	if err != nil || following == nil || !following.followsOmission {
+		return following != nil, err
+	}
+	firstNumber, endNumber, err := r.findPlaceholders(ctx, offered, following)
 	return firstNumber < endNumber, err
 }
 
@@ -142,13 +146,14 @@ func (r *Recording) addSegment(ctx context.Context, segment Segment, source Sour
 			return err
 		}
 	default:
-		if err := r.reassignPlaceholders(ctx, descriptor); err != nil {
+		if isOmitted, err := r.reassignPlaceholders(ctx, descriptor); isOmitted || err != nil {
 			return err
 		}
 		if _, err := r.rewriteSegments(ctx, &r.root, matchSequence(segment.Sequence), func(stored []*Segment) {
 			if stored[0].IsMissing && !segment.IsMissing {
 				r.MissingSegmentCount--
 			}
+			segment.followsOmission = stored[0].followsOmission
 			isCounted, segment.Number, stored[0] = stored[0].recordCount > 0, stored[0].Number, &segment
 		}); err != nil {
 			return err

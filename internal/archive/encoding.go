@@ -129,6 +129,7 @@ func (s *Segment) visitFields(f *codec.Fields, formats []*Format) {
 	codec.List(f, 10, &s.Extents, (*Extent).visitFields)
 	codec.Uint(f, 11, &s.firstIndex)
 	codec.Uint(f, 12, &s.recordCount)
+	f.Bool(13, &s.followsOmission)
 	switch {
 	case !f.IsDecoding():
 	case formatIndex >= len(formats):

@@ -99,13 +99,18 @@ func estimateSegmentCount(recordCount uint64) uint64 {
 // isPlaceholder reports that no archiver has delivered a header of the segment.
 func (s *Segment) isPlaceholder() bool { return s.IsMissing && s.recordCount == 0 }
 
-// findPlaceholders returns the numbers of the placeholders that can stand for offered and its successors, if the index lacks its sequence
-// number. That happens in a gap across timelines, whose sequence numbers were guessed. The range is empty if the index has the number.
-func (r *Recording) findPlaceholders(ctx context.Context, offered Descriptor) (firstNumber, endNumber uint64, _ error) {
-	following, err := r.findOutermost(ctx, &r.root, func(s span) bool { return s.endSequence > offered.Sequence }, false)
-	if err != nil || following == nil || following.Sequence == offered.Sequence || following.Number == r.FirstNumber {
-		return 0, 0, err
+// findFollowingSegment returns the segment that follows sequence if that is within the index and yet not in it, and otherwise nil.
+// That happens in a gap across timelines, whose sequence numbers were guessed.
+func (r *Recording) findFollowingSegment(ctx context.Context, sequence uint64) (*Segment, error) {
+	following, err := r.findOutermost(ctx, &r.root, func(s span) bool { return s.endSequence > sequence }, false)
+	if err != nil || following == nil || following.Sequence == sequence || following.Number == r.FirstNumber {
+		return nil, err
 	}
+	return following, nil
+}
+
+// findPlaceholders returns the numbers of the placeholders that can stand for offered and its successors. The range can be empty.
+func (r *Recording) findPlaceholders(ctx context.Context, offered Descriptor, following *Segment) (firstNumber, endNumber uint64, _ error) {
 	firstNumber, endNumber = following.Number, following.Number
 	for ; firstNumber > r.FirstNumber; firstNumber-- {
 		previous, err := r.FindSegment(ctx, firstNumber-1)
@@ -130,17 +135,28 @@ func (r *Recording) findPlaceholders(ctx context.Context, offered Descriptor) (f
 	return 0, 0, nil
 }
 
-// reassignPlaceholders gives the result of findPlaceholders consecutive sequence numbers, from that of offered.
-func (r *Recording) reassignPlaceholders(ctx context.Context, offered Descriptor) error {
-	firstNumber, endNumber, err := r.findPlaceholders(ctx, offered)
-	if err != nil || firstNumber == endNumber {
-		return err
+// reassignPlaceholders gives a placeholder the sequence number of offered, if the index lacks that. If none is free, it counts the omission.
+func (r *Recording) reassignPlaceholders(ctx context.Context, offered Descriptor) (isOmitted bool, _ error) {
+	following, err := r.findFollowingSegment(ctx, offered.Sequence)
+	if err != nil || following == nil {
+		return false, err
+	}
+	firstNumber, endNumber, err := r.findPlaceholders(ctx, offered, following)
+	if err != nil {
+		return false, err
+	}
+	if isOmitted = firstNumber == endNumber; isOmitted {
+		firstNumber, endNumber = following.Number, following.Number+1
+		r.MissingSegmentCount++
 	}
 	_, err = r.rewriteSegments(ctx, &r.root, func(s span) bool { return s.endNumber > firstNumber && s.firstNumber < endNumber }, func(segments []*Segment) {
 		for index, segment := range segments {
-			segments[index] = new(*segment)
-			segments[index].Sequence = offered.Sequence + segment.Number - firstNumber
+			if segments[index] = new(*segment); isOmitted {
+				segments[index].followsOmission = true
+			} else {
+				segments[index].Sequence = offered.Sequence + segment.Number - firstNumber
+			}
 		}
 	})
-	return err
+	return isOmitted, err
 }

@@ -212,3 +212,20 @@ func TestGapAcrossTimelinesIsFilled(t *testing.T) {
 		})
 	}
 }
+
+func TestSegmentsThatExceedTheirGapAreCountedAsMissing(t *testing.T) {
+	recording, err := archive.New(archivetest.NewMemoryStore()).ReadOrCreateRecording(t.Context(), testID)
+	require.NoError(t, err)
+	all := buildTimelines(10, 50, 50)
+	for _, segments := range [][]archive.SourceSegment{all[:5], all[22:], all, all} {
+		recording, _, err = recording.Append(t.Context(), archive.Batch{Segments: segments})
+		require.NoError(t, err)
+	}
+	require.Less(t, len(listSegments(t, recording)), len(all))
+	require.Equal(t, 1, recording.MissingSegmentCount)
+	for _, segment := range all {
+		isNeeded, err := recording.NeedsSegment(t.Context(), segment.Describe())
+		require.NoError(t, err)
+		require.False(t, isNeeded)
+	}
+}

@@ -47,6 +47,8 @@ type Segment struct {
 
 	// firstIndex and recordCount give the range of media.Header.Index. They are 0 if not even the headers were delivered.
 	firstIndex, recordCount uint64
+	// followsOmission reports that segments before this one were left out, because their gap had too few numbers.
+	followsOmission bool
 }
 
 // GetEndDate returns the date at which the segment ends.

@@ -28,7 +28,8 @@ type Summary struct {
 	Ladder media.Ladder
 	// TargetDuration is the highest EXT-X-TARGETDURATION of the broadcast, in seconds.
 	TargetDuration int
-	// MissingSegmentCount is the number of segments that are, or were until they expired, Segment.IsMissing.
+	// MissingSegmentCount is the number of segments that are, or were until they expired, Segment.IsMissing. A run of
+	// segments that had no free number counts as one.
 	MissingSegmentCount int
 	// HourlyUsage has an element for each hour in which a segment starts, in ascending order.
 	HourlyUsage []HourUsage
