@@ -243,7 +243,8 @@ func (t *videoTrack) insertPictures(group []picture, sorted []*picture) {
 			}
 			inserted.IsLate = inserted.presentationTime <= t.groupPauseTime
 		}
-		previousTime, previousCount = inserted.presentationTime, inserted.order.Count
+		// A late picture has its own time, which can precede the deferred pictures of the previous group.
+		previousTime, previousCount = max(previousTime, inserted.presentationTime), inserted.order.Count
 	}
 }
 

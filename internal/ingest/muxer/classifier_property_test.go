@@ -98,7 +98,7 @@ func buildRandomStream(seed uint64) randomStream {
 		kind := []string{"pause", "stall", "late video", "loss", "jump", "clock step"}[random.IntN(6)]
 		stream.description += fmt.Sprintf(", %s at %.3f s for %.3f s or %d ticks", kind, start, duration, jump)
 		stream.isLossless = stream.isLossless && kind != "loss" && (hasAudio || kind != "stall" && kind != "late video")
-		if (kind == "pause" || kind == "late video") && duration+float64(int64(slices.Max(encoder.bFrameCounts))*frameInterval)/second > 1.1 {
+		if kind == "pause" && duration+float64(int64(slices.Max(encoder.bFrameCounts))*frameInterval)/second > 1.1 {
 			stillStarts = append(stillStarts, start)
 		}
 		switch addJump := func(time int64) int64 { return time + jump*min(max(time-int64(start*second), 0), 1) }; kind {
@@ -137,7 +137,11 @@ func buildRandomStream(seed uint64) randomStream {
 
 func TestEachPictureIsForwardedOnceAndInOrderOrCoveredByAMark(t *testing.T) {
 	t.Parallel()
+	seeds := []uint64{1480} // It has late B-frames after deferred pictures.
 	for seed := range uint64(*seedCount) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			stream := buildRandomStream(seed)
