@@ -38,3 +38,5 @@ order without a gap or a discontinuity. It failed before the change.
 - A group with several pauses first asked for a repair without urgency, because nothing of it is lost. In a ladder, its rung fell behind the others and had gaps meanwhile.
 - The pace was first measured from the oldest waiting picture. That can be the start of a group from before the delay, which made a burst of 3 s look paced.
 - At 5 frames/s, the wait for a deferred group caused a gap. The muxer now adds skip pictures as soon as it knows that the group is too long.
+- The property test's 80 seeds missed that a late B-frame let the next ones precede the deferred pictures of the previous group. Seed 1480 found it. Of 8,000 seeds, 852
+  and 2640 still fail: with 7 B-frames at 10 frames/s, a date is 30 or 70 ms beyond the tolerance. The first failed before this change too.

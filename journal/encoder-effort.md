@@ -28,6 +28,15 @@ small request. A rung is held for 15 s to make that rare, and a large channel, w
 
 HLS says that a change of encoding parameters SHOULD have a discontinuity. One would interrupt the viewers of the other rungs too. Apple's players were not available to test.
 
+A pipeline that replaced a failed one first encoded the rungs of the current audience at once. Its keyframe starts no segment in the first half of a second,
+so a rung could change its size under one init section. It now starts with the rungs of its predecessor.
+
+## What a recording needs
+
+A show without viewers was first recorded only at 240p, with 67 kbit/s of video, which is no use as a replay or as evidence. It now has 480p by default.
+The origin cannot decide that, because it does not watch the archivers' registrations, and a cluster that records nothing must not pay. The archiver therefore
+demands that rung with its barriers, as an edge does. The higher rungs carry the same frames, and the archive stores each of those copies.
+
 ## The settings of x264
 
 Bits at the PSNR and at the SSIM of `veryfast` with a constant bitrate, and CPU, as geometric means of five tuning clips at 720p or 480p. Each row has a
