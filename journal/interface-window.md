@@ -40,6 +40,27 @@ where 550 fit, and lowered its ceilings a second late. Small batches, which help
 
 The rule for `fq` is reasoned: the test kernel lacks it, and no physical interface was tried.
 
+## Other traffic on the interface
+
+A window of 5 ms behind a queue that others keep at 20 ms never grows, so the edge took the interface to be a fifth of its rate. With eight bulk
+transfers in the same `tbf`, it refused half of 200 viewers, where the version without a window served about 90%.
+
+The loops now share the shortest wait of the last 0.5 to 1 s. What exceeds 5 ms is taken for other traffic, and the window grows by twice that. The edge's
+own output must not count, or the window would grow for ever. So while there is such a delay, all loops write one piece at a time at the start of each
+period, as in BBR's ProbeRTT. A factor of 1 was not built: the edge would have 5 ms of a queue of any length. One run each, on an overloaded machine:
+
+| Version | Share with 16 connections beside 16 others | Deal reach of 200 viewers beside 8 transfers |
+|---|--:|--:|
+| No window, as now with `--max-egress-mbps` | 52% | 80 to 96% |
+| A window of 5 ms | 7% | 51% |
+| **With the others' delay** (chosen) | 27 and 31%, from 15 to 50% over 2 s | 78%; 100% with three workers |
+
+Beside 16 transfers with BBR, deal reach stayed at about 50%, where it is 60% without a window. Without other traffic, the first table's load had no late answer
+behind queues of 5 and 50 ms, as before. **The share still does not grow with the number of viewers.**
+
+Clients behind a second, slow queue of the machine can each hold back a burst for 100 ms. Ten of them cost the other viewers up to 10% of one second's bitrate, and no frame.
+Routers had the window too, although they have no media to hold back.
+
 ## A bottleneck beyond the machine
 
 The same `tbf` on an `ifb` device behind the interface stands for one. It is still detected from losses, **with late answers**. After a verdict the edge paced at 0.99 times the measured

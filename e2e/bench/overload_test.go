@@ -5,7 +5,6 @@ package bench
 import (
 	"flag"
 	"fmt"
-	"net/url"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -21,7 +20,6 @@ import (
 	"vaselka/e2e/harness"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/experiment/bench"
-	"vaselka/internal/node/launcher"
 )
 
 var (
@@ -107,21 +105,10 @@ func TestFullLinkGivesNoLateAnswer(t *testing.T) {
 	if harness.SkipUnlessRoot(t); !harness.EnterNetworkNamespace(t) {
 		return
 	}
-	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleEdge: 1}})
+	cluster := startSingleEdge(t)
 	clusterPath, err := cluster.WriteDescription()
 	require.NoError(t, err)
-	edgeURL, err := url.Parse(cluster.ListNodes(topology.RoleEdge)[0].TLSURL)
-	require.NoError(t, err)
-	for _, command := range []string{
-		"ip link set lo mtu 1500",
-		"tc qdisc add dev lo root handle 1: htb default 0",
-		"tc class add dev lo parent 1: classid 1:1 htb rate 100gbit quantum 60000",
-		"tc qdisc add dev lo parent 1:1 tbf rate 200mbit burst 256k latency 50ms",
-		"tc filter add dev lo parent 1: protocol ip u32 match ip sport " + edgeURL.Port() + " 0xffff flowid 1:1",
-	} {
-		words := strings.Fields(command)
-		harness.RunProgram(t, words[0], words[1:]...)
-	}
+	shapeLoopback(t, cluster.ListNodes(topology.RoleEdge)[0].TLSURL)
 	// The link carries 35 viewers of the top rung, or 540 of the lowest.
 	report := runOverload(t, `duration: 38s
 channels: {count: 2}

@@ -116,6 +116,7 @@ func newWithHandler(config Config, newHandler func(*Edge, httpserver.Worker) htt
 		},
 		WorkerCount:       workerCount,
 		Socket:            config.Socket,
+		WaitsForInterface: config.MaxEgressMbps == 0,
 		Logger:            config.Logger,
 		Registerer:        config.Registerer,
 		IdleTimeout:       idleConnectionTimeout,

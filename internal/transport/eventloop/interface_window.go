@@ -27,10 +27,12 @@ const (
 
 // interfaceWindow holds the writes that may not have begun to leave the machine, oldest first.
 type interfaceWindow struct {
-	isEnabled, isFull bool
-	writes            queue[queuedWrite]
-	queuedSize, size  int
-	updatedAt, fullAt time.Time
+	// standingQueue is nil if the window is disabled.
+	standingQueue      *standingQueue
+	isFull, isDraining bool
+	writes             queue[queuedWrite]
+	queuedSize, size   int
+	updatedAt, fullAt  time.Time
 	// fullBurst is the loop's burstNumber at fullAt.
 	fullBurst uint64
 	// waitDuration is the total time for which the window has stayed about full. periodDuration is the time for which it was
@@ -51,7 +53,7 @@ type queuedWrite struct {
 func (l *Loop) InterfaceWaitDuration() time.Duration { return l.window.waitDuration }
 
 func (w *interfaceWindow) addWrite(write queuedWrite) {
-	if w.isEnabled {
+	if w.standingQueue != nil {
 		w.writes.push(write)
 		w.queuedSize += write.size
 	}
@@ -62,29 +64,49 @@ func (w *interfaceWindow) needsUpdate(now time.Time) bool {
 	if w.isFull {
 		return now.Sub(w.updatedAt) >= interfacePollInterval/4
 	}
-	return w.queuedSize >= max(w.size, minInterfaceWindowSize)
+	if w.queuedSize == 0 {
+		return false
+	}
+	_, isDraining := w.standingQueue.calculateDelay(now)
+	return w.queuedSize >= w.calculateLimit(isDraining)
+}
+
+func (w *interfaceWindow) calculateLimit(isDraining bool) int {
+	if isDraining {
+		return 1
+	}
+	return max(w.size, minInterfaceWindowSize)
 }
 
 // update removes the writes up to one for which hasLeft is true. The interface sends in order, so it tries only a few.
-func (w *interfaceWindow) update(now time.Time, burstNumber uint64, hasLeft func(queuedWrite) bool) {
+func (w *interfaceWindow) update(now time.Time, burstNumber uint64, hasLeft, isSent func(queuedWrite) bool) {
 	wasFull, previousSize, elapsed := w.isFull, w.queuedSize, now.Sub(w.updatedAt)
 	count := w.writes.len()
 	for count > 0 && !hasLeft(w.writes.at(count-1)) {
 		count /= 2
 	}
+	if count > 0 {
+		if write := w.writes.at(count - 1); w.standingQueue.needsSample(now, now.Sub(write.time)) && isSent(write) {
+			w.standingQueue.addSample(now, now.Sub(write.time))
+		}
+	} else if w.writes.len() > 0 && now.Sub(w.writes.peek().time) > maxInterfaceWait && w.standingQueue.needsSample(now, maxInterfaceWait) {
+		w.standingQueue.addSample(now, maxInterfaceWait)
+	}
 	for ; count > 0 || w.writes.len() > 0 && now.Sub(w.writes.peek().time) > maxInterfaceWait; count-- {
 		w.queuedSize -= w.writes.pop().size
 	}
-	if wasFull {
+	if wasFull && !w.isDraining {
 		w.periodDuration, w.periodSize = w.periodDuration+elapsed, w.periodSize+previousSize-w.queuedSize
-	} else {
+	} else if !wasFull {
 		w.size = int(float64(w.size) * math.Exp(-elapsed.Seconds()/interfaceWindowLifetime.Seconds()))
 	}
-	if w.periodDuration >= interfaceRatePeriod {
-		w.size = int(float64(w.periodSize) * interfaceQueueDelay.Seconds() / w.periodDuration.Seconds())
+	// A first-in, first-out queue divides the link as it is divided itself, so the loops may queue as much as other programs.
+	otherDelay, isDraining := w.standingQueue.calculateDelay(now)
+	if w.isDraining = isDraining; w.periodDuration >= interfaceRatePeriod+2*otherDelay {
+		w.size = int(float64(w.periodSize) * (interfaceQueueDelay + 2*otherDelay).Seconds() / w.periodDuration.Seconds())
 		w.periodDuration, w.periodSize = 0, 0
 	}
-	if w.updatedAt, w.isFull = now, w.queuedSize >= max(w.size, minInterfaceWindowSize); w.isFull {
+	if w.updatedAt, w.isFull = now, w.queuedSize >= w.calculateLimit(isDraining); w.isFull {
 		if gap := now.Sub(w.fullAt); wasFull || gap < interfaceQueueDelay || gap < maxRefillTime && burstNumber == w.fullBurst {
 			w.waitDuration += gap
 		}
@@ -100,11 +122,20 @@ func (w queuedWrite) hasLeft() bool {
 		return true
 	}
 	queuedSize := readInterfaceQueueSize(c.descriptor)
-	return queuedSize == 0 || int64(queuedSize) < c.writtenSize-int64(len(c.backlog)+readUnsentSize(c.descriptor))-w.offset
+	return queuedSize == 0 || int64(queuedSize) < w.readSentSize()
+}
+
+// isSent reports that TCP has sent the start of the write.
+func (w queuedWrite) isSent() bool { return w.conn.state != stateClosed && w.readSentSize() > 0 }
+
+// readSentSize returns the size of the output that TCP has sent, counted from the start of the write.
+func (w queuedWrite) readSentSize() int64 {
+	c := w.conn
+	return c.writtenSize - int64(len(c.backlog)+readUnsentSize(c.descriptor)) - w.offset
 }
 
 func (l *Loop) updateWindow() {
 	if l.window.needsUpdate(l.now) {
-		l.window.update(time.Now(), l.burstNumber, queuedWrite.hasLeft)
+		l.window.update(time.Now(), l.burstNumber, queuedWrite.hasLeft, queuedWrite.isSent)
 	}
 }

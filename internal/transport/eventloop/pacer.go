@@ -14,7 +14,8 @@ const pacerBurstDuration = 10 * time.Millisecond
 type Pacer struct {
 	picosecondsPerByte atomic.Int64
 	// busyUntil is the time since epoch at which the link has sent all output so far.
-	busyUntil atomic.Int64
+	busyUntil     atomic.Int64
+	standingQueue standingQueue
 }
 
 // SetBitrate sets the rate in bit/s. An infinite one removes the limit.
@@ -40,8 +41,12 @@ func (p *Pacer) calculateDelay(now time.Time) time.Duration {
 	return max(time.Duration(p.busyUntil.Load())-now.Sub(epoch), 0)
 }
 
-// SetPacer must be called before Run. It also makes scheduled writes wait for the machine's network interface.
-func (l *Loop) SetPacer(pacer *Pacer) { l.pacer, l.window.isEnabled = pacer, true }
+// SetPacer must be called before Run.
+func (l *Loop) SetPacer(pacer *Pacer) { l.pacer = pacer }
+
+// EnableInterfaceWindow makes scheduled writes wait for the machine's network interface. It must be called between
+// SetPacer and Run.
+func (l *Loop) EnableInterfaceWindow() { l.window.standingQueue = &l.pacer.standingQueue }
 
 // calculateWriteDelay returns the time until the next scheduled write may start.
 func (l *Loop) calculateWriteDelay(now time.Time) time.Duration {

@@ -53,18 +53,25 @@ func NewLoopServer(options Options) (*LoopServer, error) {
 	for range options.WorkerCount {
 		loop, err := eventloop.New()
 		if err != nil {
+			s.startWorkers() // A loop releases its descriptors when Run returns.
 			s.Close()
 			return nil, err
 		}
 		s.workers = append(s.workers, newLoopWorker(loop, s))
+	}
+	s.startWorkers()
+	return s, nil
+}
+
+func (s *LoopServer) startWorkers() {
+	for _, worker := range s.workers {
 		s.running.Go(func() {
-			if err := loop.Run(); err != nil {
+			if err := worker.loop.Run(); err != nil {
 				// Polling fails only if its descriptor was closed by mistake, and then no state can be trusted.
 				panic(fmt.Errorf("event loop failed: %w", err))
 			}
 		})
 	}
-	return s, nil
 }
 
 // Serve implements Server. The first worker accepts the connections of all workers.

@@ -50,7 +50,9 @@ func newLoopWorker(loop *eventloop.Loop, server *LoopServer) *loopWorker {
 		loop: loop, options: server.options, metrics: server.metrics, pacer: &server.pacer,
 		frames: http2frame.NewCodec(http2frame.InitialMaxFrameSize),
 	}
-	loop.SetPacer(w.pacer)
+	if loop.SetPacer(w.pacer); w.options.WaitsForInterface {
+		loop.EnableInterfaceWindow()
+	}
 	loop.SetHandshakePool(server.handshakePool)
 	loop.SetReadSize(turnInputSize)
 	loop.SetHandshakeWaitLimit(w.options.HandshakeWaitLimit)

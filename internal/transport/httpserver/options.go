@@ -30,10 +30,12 @@ const (
 
 // Options configures a server.
 type Options struct {
-	// NewHandler is called once for each worker.
+	// NewHandler is called once for each worker, before any handler runs.
 	NewHandler  func(worker Worker) Handler
 	WorkerCount int
 	Socket      SocketOptions
+	// WaitsForInterface makes the event loop hold back media while the machine's network interface is full.
+	WaitsForInterface bool
 	// IdleTimeout closes a connection that has no request. ReadTimeout bounds the TLS handshake and the reception
 	// of a request's head. WriteTimeout resets a connection whose output makes no progress.
 	// Zero selects the default.

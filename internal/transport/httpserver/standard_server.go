@@ -70,6 +70,8 @@ func NewStandardServer(options Options) *StandardServer {
 		worker := &standardWorker{ctx: ctx, streams: map[*standardStream]func(){}}
 		worker.handler = options.NewHandler(worker)
 		s.workers = append(s.workers, worker)
+	}
+	for _, worker := range s.workers {
 		go worker.runTicker(options)
 	}
 	return s
