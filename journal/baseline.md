@@ -35,7 +35,7 @@ and 70 ms at p99. The player opened 26 connections per viewer.
 
 ## Playback at c0bf53a against the baseline
 
-Three alternating runs of each on a quiet machine; `docs/benchmarks.md` has the totals. Deal reach rose by 1.05 points, which
+Three alternating runs of each on a quiet machine; `docs/testing/benchmarks.md` has the totals. Deal reach rose by 1.05 points, which
 is 46% of the distance to the ceiling, and bitrate by 1.3%. The ranges over the three runs, by set:
 
 | Set | Deal reach, baseline | c0bf53a | kbit/s, baseline | c0bf53a |

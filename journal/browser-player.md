@@ -51,7 +51,7 @@ A browser costs 0.6 cores at 1080p without a GPU, spread over its threads; one d
 
 ## Results
 
-[The figures](../docs/measurements.md#deal-reach-in-a-browser) are for `3a83995`. The page is 2.2 points under the ceiling, against a goal
+[The figures](../docs/reference/measurements.md#deal-reach-in-a-browser) are for `3a83995`. The page is 2.2 points under the ceiling, against a goal
 of 1.5: the simulated player loses 1.4, and the real browser 0.8 more. One viewer whose link stayed near the lowest rung's
 rate accounts for 0.5. Cached startup misses its 0.6 s: the simulated player needs 0.55 s, and the rest is the page and the decoder.
 

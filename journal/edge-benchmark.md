@@ -50,7 +50,7 @@ Six rounds at aa77b44 measured only three servers, over HTTP/2 and TLS:
 | gohlslib | 741 760 694 824 597 778 | 653 476 615 676 584 566 |
 | Geometric mean of the edge over gohlslib, and over the roofline | 5.1, 0.80 | 4.8, 0.69 |
 
-The last comparison, at c0bf53a, has its viewer counts in `docs/benchmarks.md`. These are the ratios round by round, with
+The last comparison, at c0bf53a, has its viewer counts in `docs/testing/benchmarks.md`. These are the ratios round by round, with
 their geometric mean in brackets:
 
 | Edge over | HTTP/2 + TLS, hinted | Sequential | HTTP/1.1, hinted | Sequential |

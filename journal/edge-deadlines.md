@@ -101,7 +101,7 @@ to 150 ms, 8% up to 300 ms), with half of the time between them stopped too, in 
 | Version | Late, by the edge's bound | Late, by the checker | `503 not-ready` | Deal reach, % | Bitrate, kbit/s |
 |---|---|---|---|---|---|
 | Before | 2,048, 482, 288 | 52, 7, 22 | 1,887, 564, 304 | 94.2, 94.2, 94.3 | 1,910, 1,740, 2,121 |
-| **[Starvation](../docs/edge.md#starvation) from a sum of 130 ms** (chosen) | 0, 0, 0 | 0, 0, 0 | 24,351, 24,020, 22,797 | 94.0, 93.8, 93.3 | 1,518, 1,316, 1,567 |
+| **[Starvation](../docs/internals/edge.md#starvation) from a sum of 130 ms** (chosen) | 0, 0, 0 | 0, 0, 0 | 24,351, 24,020, 22,797 | 94.0, 93.8, 93.3 | 1,518, 1,316, 1,567 |
 | From 220 ms, counting 200 ms of a stall (seed 1) | 966 | 20 | 20,113 | 93.7 | 1,125 |
 | The same, with a hold down to 0 (seed 1) | 758 | 19 | 35,385 | 93.9 | 1,256 |
 

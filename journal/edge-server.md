@@ -8,7 +8,7 @@ nearly all of it in the kernel and in AES-GCM. The goal was 80% of that loop's c
 
 All figures are from a 32-vCPU AMD EPYC virtual machine that was running other work, on loopback. One configuration
 varied by 10 to 20% between runs, so only alternating or side-by-side runs are compared. The final comparison with other
-servers is in `docs/benchmarks.md`.
+servers is in `docs/testing/benchmarks.md`.
 
 ## The design
 

@@ -88,7 +88,7 @@ the transactions among those entries whose comparison fails, which are those of 
 ## What remains
 
 - **No rule can detect** a restore of all disks that have the change, or of enough that the others may be silent. The answering disks are then those of a cluster in which the change never
-  happened. This is an [assumption](../docs/promises.md#assumptions).
+  happened. This is an [assumption](../docs/reference/promises.md#assumptions).
 - A write that no witness has yet can be lost to a restore if every origin that has seen it is silent, or has lost it in a crash. If a member that has applied such a write is paused during that
   restore, it returns with committed entries that the others lack. By reading, it then stops applying, or its leader panics and restarts; its own restart repairs it. This was not tested.
 - Three regions need a witness in each. The set is spread by zone only.

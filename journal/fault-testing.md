@@ -65,7 +65,7 @@ between parts was 7.0 s, under overlapping faults.
 
 ## The suite on a busy machine
 
-The figures in `docs/promises.md` are from idle virtual machines, at commits `213e07e` to `141e1ec`. The whole suite ran
+The figures in `docs/reference/promises.md` are from idle virtual machines, at commits `213e07e` to `141e1ec`. The whole suite ran
 again at `86591de`, three scenarios at a time on 10 cores of a machine whose load was 100 to 160. P1, P2 and P4 held in all
 eleven. Time limits did not:
 
@@ -104,6 +104,6 @@ two writes to etcd, took 358 to 618 ms instead of 10 to 150. Control nodes belon
 
 The eleven scenarios other than `random.yaml` ran again at commit 8b81dd9, each on its own idle 6-core virtual machine,
 after the bounded probes, the 450 ms hold and the player's gap fixes. All were valid, and none had a violation.
-`docs/promises.md` has these figures. The partition of a whole zone took 1,245 ms, against 670 ms in the earlier run; its
+`docs/reference/promises.md` has these figures. The partition of a whole zone took 1,245 ms, against 670 ms in the earlier run; its
 cause was not traced, but that zone also holds an etcd member. One scenario first failed to start, because its machine's
 ephemeral ports begin at 16384 and one collided with a port that the launcher had chosen; it ran with `--base-port`.

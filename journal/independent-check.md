@@ -14,23 +14,23 @@ and every time below, and none of P1, P2 and P4. Nothing here ran on separate ma
 
 | Promise | Source | Checked by | Result |
 |---|---|---|---|
-| P1, P2, P4 | [promises](../docs/promises.md) | Fault runs, soak | Hold |
+| P1, P2, P4 | [promises](../docs/reference/promises.md) | Fault runs, soak | Hold |
 | P3: the part or a retry-later, never stale | promises | Fault runs, soak | Holds |
 | P3: within 600 ms | promises | Fault runs, soak | **Missed 3 times in the repeated runs**, at load 150 |
 | P5 | promises | `simulate`, reference traces, 4 seeds | Holds: 2.47 s, stall ratio 0.61 to 0.78%. With equal weights it is 1.18 to 1.27%, which the page now says. |
 | Every channel resumes without an operator | promises | Fault runs | Holds |
-| Statuses, headers, gzip, ranges, streamed segments, 16 s of retention | [playback](../docs/playback.md) | Client | Hold |
-| Every edge renders the same bytes | [architecture](../docs/architecture.md) | Client | Holds |
+| Statuses, headers, gzip, ranges, streamed segments, 16 s of retention | [playback](../docs/reference/playback.md) | Client | Hold |
+| Every edge renders the same bytes | [architecture](../docs/internals/architecture.md) | Client | Holds |
 | A 404 is proven | playback | Reading, client | Findings 2, 4, 5 and 7 |
 | Tokens: signed by any library; wrong channel, key, algorithm or expiry refused | playback | Client | Hold |
-| A second encoder is refused; `end`, `rotate-key` and `delete` stop a broadcast | [ingest](../docs/ingest.md) | Client | Hold |
-| A cue is on every rung, once, escaped, across a failover | [admin API](../docs/admin-api.md) | Client | Holds |
+| A second encoder is refused; `end`, `rotate-key` and `delete` stop a broadcast | [ingest](../docs/reference/ingest.md) | Client | Hold |
+| A cue is on every rung, once, escaped, across a failover | [admin API](../docs/reference/admin-api.md) | Client | Holds |
 | Webhooks are signed, retried and ordered; a backup holds no key, and restores | admin API | Client | Hold |
-| Without etcd, channels play and accept viewers, and cues and reads work | [deployment](../docs/deployment.md) | Client, fault runs | Hold |
+| Without etcd, channels play and accept viewers, and cues and reads work | [deployment](../docs/guide/deployment.md) | Client, fault runs | Hold |
 | A control node with an empty disk rejoins; a rolling restart keeps the quorum | deployment | Client | Finding 6 |
-| A failed sync is never counted as a copy | [storage](../docs/storage.md) | Reading | Finding 8 |
+| A failed sync is never counted as a copy | [storage](../docs/internals/storage.md) | Reading | Finding 8 |
 | hls.js plays on through a new timeline | promises | Chromium, once | Holds, on the watch page and with defaults |
-| Memory, files and disk stay bounded | storage, [edge](../docs/edge.md) | Soak | See [soak](soak.md) |
+| Memory, files and disk stay bounded | storage, [edge](../docs/internals/edge.md) | Soak | See [soak](soak.md) |
 
 Not checked: the failover times and capacity figures, which need idle machines; Varnish; the edge's flood limits; the
 systemd units and alerts.
@@ -102,7 +102,7 @@ The client passed its 41 checks at `638caf2`. They include the loss of all etcd 
 | Observation | Reason |
 |---|---|
 | A playlist request in a broadcast's first 2.5 s can get a wrong 404, if an etcd member has just failed. | A proof seemed to cost an etcd read per barrier. [Fixed later](zone-loss.md#three-wrong-results) with a shared read. |
-| Three differences from the HLS specification | Listed in [playback](../docs/playback.md#differences-from-the-hls-specification). |
+| Three differences from the HLS specification | Listed in [playback](../docs/reference/playback.md#differences-from-the-hls-specification). |
 | After `channel end`, an encoder that reconnects by itself starts a new broadcast. | RTMP cannot tell it from the next show, and a timed ban would surprise a host who restarts. `rotate-key` keeps it off, and the help now says so. |
 | The hedged duplicate of a channel's creation could be applied after its deletion, if an etcd member was paused across both. | Seen only by reading. [Fixed later](zone-loss.md#three-wrong-results) with tombstones. |
 
@@ -115,20 +115,20 @@ written none of the product reviewed those commits as they landed, added five sc
 
 | Promise | Source | Checked by |
 |---|---|---|
-| P1: two copies before a listing | [promises](../docs/promises.md) | Scans of the origins' files in every fault run; the simulation |
+| P1: two copies before a listing | [promises](../docs/reference/promises.md) | Scans of the origins' files in every fault run; the simulation |
 | P1: a synced copy | promises | Scans after each power loss; the simulation's disks; `TestWriteToARecycledFileFlushesTheDisk` |
 | P1: unchanging bytes, retrievable for the window | promises | Every body's checksum; fetches after a loss; `cold-start.yaml` |
 | P2, P3, P4 | promises | The checker's rules, in every fault run; `TestPromisesHoldThroughVarnish` |
 | P5 | promises | `simulate` on the reference traces |
 | Failover times; resumption without an operator | promises | The limits of each fault |
-| A 404 is proven | [playback](../docs/playback.md) | The cause of each recorded 404; the simulation's absence rule |
-| Channels play and accept viewers without etcd | [deployment](../docs/deployment.md) | `etcd-outage.yaml` |
+| A 404 is proven | [playback](../docs/reference/playback.md) | The cause of each recorded 404; the simulation's absence rule |
+| Channels play and accept viewers without etcd | [deployment](../docs/guide/deployment.md) | `etcd-outage.yaml` |
 | A rolling restart loses nothing; an empty control node rejoins | deployment | `redeploy.yaml`, `zone-loss.yaml` |
-| Memory, files and disk stay bounded | [storage](../docs/storage.md), [edge](../docs/edge.md) | `soak.yaml` |
-| Stock players and real encoders work, also through faults | README, [ingest](../docs/ingest.md) | `TestStockClients*`, `TestRealEncoders*` |
+| Memory, files and disk stay bounded | [storage](../docs/internals/storage.md), [edge](../docs/internals/edge.md) | `soak.yaml` |
+| Stock players and real encoders work, also through faults | README, [ingest](../docs/reference/ingest.md) | `TestStockClients*`, `TestRealEncoders*` |
 | Statuses, headers, ranges, tokens and flood limits | playback, edge | The tests of `edge`, `httpserver` and `token` |
-| Keys, cues, webhooks and backups | [admin API](../docs/admin-api.md) | `TestChannelOperations`, and the tests of `control` |
-| The quick start, the deployment guide and the alerts | README, deployment, [monitoring](../docs/monitoring.md) | `TestUpFromAClone`, `TestDeploymentGuide`, `TestAlertRules` |
+| Keys, cues, webhooks and backups | [admin API](../docs/reference/admin-api.md) | `TestChannelOperations`, and the tests of `control` |
+| The quick start, the deployment guide and the alerts | README, deployment, [monitoring](../docs/guide/monitoring.md) | `TestUpFromAClone`, `TestDeploymentGuide`, `TestAlertRules` |
 
 The rows that name Go tests rely on those tests: this check did not run them, or repeat the first check's client.
 
@@ -250,7 +250,7 @@ No frame is lost, and no viewer on a good link stalls.
 | Full or slow disk | 4 | 230 ms | 3 s |
 
 A takeover writes to etcd twice, so it also waits for an election if etcd's leader is lost with the writer. After
-repeated false alarms, an encoder [waits longer](../docs/ingest.md) for a silent writer.
+repeated false alarms, an encoder [waits longer](../docs/reference/ingest.md) for a silent writer.
 
 ### Other nodes fail
 
@@ -311,7 +311,7 @@ When every edge of a channel refuses connections, the player backs off from 1 s 
 | 12 of the short scenarios, after the last fix | `eaab893` | 264 | 60,890 (1,393) | 1,102,387 | 0 |
 | `random.yaml` for 23 minutes, with a new seed, after the last fix | `eaab893` | 486 | 44,616 (6,383) | 464,967 | 0 |
 | 11 virtual machines, with real power loss and partitions | `ed8cc3b` | 14 | 6,787 (1,343) | 125,753 | 0 |
-| [Simulation](../docs/storage.md#tests-and-measurements) of the log, seeds 5,000,001 to 6,000,000 | `c0bf53a` | 6.8 million | | | 0 |
+| [Simulation](../docs/internals/storage.md#tests-and-measurements) of the log, seeds 5,000,001 to 6,000,000 | `c0bf53a` | 6.8 million | | | 0 |
 
 On the separate machines, the power loss of one origin cost at most 648 ms between parts, because a machine without
 power sends no reset, and the partition of a zone 1,049 ms. Neither lost a frame. For P5, `vaselka simulate` on the
@@ -392,10 +392,10 @@ because the recorder crashed. That gave 10,030 playlist responses, 8,808 parts a
 | Numbers only move forward, and mean the same frames and date on both rungs and edges | P2 | Holds |
 | A 200 lists the requested part; a listed part can be fetched at once | P3, P1 | Holds |
 | No frame is repeated, reordered or from another channel, and no step of over 250 ms is unmarked | P4 | Holds |
-| Video resumes on a keyframe, and decodes without an error | [ingest](../docs/ingest.md) | Holds at 97 marks |
+| Video resumes on a keyframe, and decodes without an error | [ingest](../docs/reference/ingest.md) | Holds at 97 marks |
 | Dates are within 0.5 s | ingest | -0.28 to +0.19 s. Negative is older: these hosts are faster than the assumed source delay. |
-| Hosts resume after transcoder, ingest, origin and etcd faults | ingest, [transcoding](../docs/transcoding.md) | Holds |
-| Nothing revoked, sold out or ended comes back | [admin API](../docs/admin-api.md), [host page](../docs/host-page.md) | Holds |
+| Hosts resume after transcoder, ingest, origin and etcd faults | ingest, [transcoding](../docs/reference/transcoding.md) | Holds |
+| Nothing revoked, sold out or ended comes back | [admin API](../docs/reference/admin-api.md), [host page](../docs/reference/host-page.md) | Holds |
 
 The watch page's latency was compared with the displayed clock 2,316 times, at true latencies of up to 38 s; one trace counts with its
 run after the fix of finding 4. The median difference of each trace was +0.18 to +0.29 s. The page never understated by more than
@@ -441,7 +441,7 @@ product code, and it left each fix to the code's author.
 ### Method
 
 Three virtual machines with 4 cores each ran all six roles, installed with the commands of the
-[deployment guide](../docs/deployment.md), which worked as written. The machines do not run systemd, so a script started each role under
+[deployment guide](../docs/guide/deployment.md), which worked as written. The machines do not run systemd, so a script started each role under
 its own user and restarted it after 1 s, and ffmpeg was copied instead of installed. A fourth machine with 8 cores ran the clients:
 
 | Client | What it did |
@@ -470,7 +470,7 @@ also erased one origin's disk, so that a name could be served only from a second
 | P3: an answer within 600 ms, with the part or a complete 503, and never stale | Holds in 148,556 requests; the longest took 450 ms. 256 at a stopped edge were not timed. | Holds in 170,504; 562 ms; 277 |
 | P4: no foreign, reordered or undecodable picture, and no unmarked step over 250 ms | Holds in 261,547 frames | **Violated once** in 314,252 frames: finding 6 |
 | P4: audio is not replaced | 1 silent frame | 173 silent frames, all from WHIP on the slow uplink |
-| Dates are within 0.5 s | Seven sessions started 0.7 to 2.1 s too recent: finding 4 | One SRT session was up to 2.5 s too recent for its first 3 s, after a handshake of 3 s on a slow uplink. That is the [documented limit](../docs/ingest.md#dates). |
+| Dates are within 0.5 s | Seven sessions started 0.7 to 2.1 s too recent: finding 4 | One SRT session was up to 2.5 s too recent for its first 3 s, after a handshake of 3 s on a slow uplink. That is the [documented limit](../docs/reference/ingest.md#dates). |
 | A confirmed deal is listed, and does not run after its confirmed end | Holds for 668 | Holds for 758 |
 | No frame is published that was captured after a confirmed revocation | Holds for 37 | Holds for 38 |
 | Each deal has its webhooks, and a failover neither starts nor ends a broadcast | Holds in 1,643 | Holds in 1,924 |

@@ -53,7 +53,7 @@ these rates BBR sends pairs of packets, so it could at most halve the data packe
 
 ## hls.js in Chromium
 
-The shaper also let us check the hls.js baseline against the real thing (docs/simulation.md). Chromium's latency was
+The shaper also let us check the hls.js baseline against the real thing (docs/testing/simulation.md). Chromium's latency was
 so much higher that we suspected the harness, and logged two players on a steady 20 Mbit/s link with a 72 ms RTT.
 It is the real behaviour. hls.js starts on the lowest rung, fetches the same segment again on the higher one, one part
 per round trip, and stalls for about a second meanwhile. By default it never catches up, so it stays near 3.4 s. The

@@ -3,7 +3,7 @@
 ## Problem
 
 The target is 3,000,000 viewers on 2,000 channels through the loss of a zone, on at most 2,048 cores of shared virtual
-machines. `docs/capacity.md` has the current figures. This entry has the runs in order, with what each one showed.
+machines. `docs/guide/capacity.md` has the current figures. This entry has the runs in order, with what each one showed.
 
 ## The machines
 
@@ -76,7 +76,7 @@ every channel, and it subscribes to them all.
 The next steps were, in the order of their expected effect (the first two were taken):
 
 1. Take the watch fan-out off the takeover's path: give routers a table that changes only when a broadcast starts or
-   ends, and let an origin watch only the channels that it stores. The cluster that `docs/capacity.md` sizes has 87 watchers, not 480, but the
+   ends, and let an origin watch only the channels that it stores. The cluster that `docs/guide/capacity.md` sizes has 87 watchers, not 480, but the
    cost still grows with their number.
 2. Halve the subscriptions. Each machine draws from 8 popularity intervals and serves each channel from two or three
    edges, so 2,000 channels make 8,500 subscriptions. Two or four intervals, and a set that does not move to a returning

@@ -32,11 +32,11 @@ Where they differ from their sources:
 - L2A uses one unit for bitrates, where dash.js appears to mix two.
 - RobustMPC has no live player, so it gets our fetch, which favours it.
 
-The real hls.js in Chromium does worse than its baseline here ([simulation.md](../docs/simulation.md)).
+The real hls.js in Chromium does worse than its baseline here ([simulation.md](../docs/testing/simulation.md)).
 
 ## Results
 
-Simulated, reference mix. The current comparison of the tuned variants is in [player.md](../docs/player.md).
+Simulated, reference mix. The current comparison of the tuned variants is in [player.md](../docs/reference/player.md).
 
 | Baseline | Defaults | Tuned | What tuning changed most |
 |---|--:|--:|---|

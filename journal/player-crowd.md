@@ -5,7 +5,7 @@
 Players that share a link each measure its spare capacity, all claim it, and then all stall. The goals, from 10 s after
 a change: at most 2% stalled at once, 10% stepping up in a second and 2 switches a minute; utilization of 75%, a Jain
 index of 0.85 and deal reach of 98%. The tables give ranges over the links of `scenarios/crowd.yaml`, simulated with 100
-or 200 viewers each. Full-size figures are in [player.md](../docs/player.md).
+or 200 viewers each. Full-size figures are in [player.md](../docs/reference/player.md).
 
 The hls.js baseline shows the oscillation: up to 70% stalled at once, 48% stepping up in one second, and deal reach
 from 0.4% to 22%.

@@ -132,7 +132,7 @@ which changed nothing there, and kept the tuned value.
 
 ## In real browsers
 
-With `c0a0489`, 348 first visits were [1.95 points under their ceiling](../docs/measurements.md#deal-reach-in-a-browser), and their simulated twins 1.97. **The goal is
+With `c0a0489`, 348 first visits were [1.95 points under their ceiling](../docs/reference/measurements.md#deal-reach-in-a-browser), and their simulated twins 1.97. **The goal is
 still missed.** That sample is a hard one, and its standard error of 0.2 exceeds the whole gain, so only the simulation can compare the versions:
 
 | Points under the ceiling, simulated browser, all traces | `87da2dd` | `c0a0489` |

@@ -49,7 +49,7 @@ empty.
 
 ## What grows
 
-- etcd keeps one key for each channel name that has ever broadcast, as [storage](../docs/storage.md) says, and origins,
+- etcd keeps one key for each channel name that has ever broadcast, as [storage](../docs/internals/storage.md) says, and origins,
   routers and control nodes cache it. It had 221 keys at the end. An hour is too short to show this in memory.
 - The edges' memory looked like a leak after 15 minutes: 230 MB, and then 273 MB. That was a wrong guess. The least heap
   in each 5 minutes stayed between 131 and 144 MB from minute 5 to minute 50.

@@ -41,7 +41,7 @@ one, with 99.8%. Each cell is one run's deal reach and kbit/s.
 
 ## Choice
 
-Each player's best setting in each mode, in bold, was [measured on other seeds](../docs/measurements.md#deal-reach-in-a-browser).
+Each player's best setting in each mode, in bold, was [measured on other seeds](../docs/reference/measurements.md#deal-reach-in-a-browser).
 The examples keep all but Shaka Player's segments, which lost there. hls.js does best with its low-latency mode off.
 
 The samples were small and had few outages, and they misled twice: A's winner for Shaka Player lost 13 points on B, and B's

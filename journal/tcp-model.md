@@ -56,7 +56,7 @@ is one trace, in which the last doubling of the timeout fell just before or just
 
 With the player on top, the first full comparison was within 0.07 points and 1.3% on every set. Three other seeds move
 the model's own figures by up to 0.3 points on the smallest set. Over TLS the first model was wrong, and so was the
-edge (tls-records.md). docs/simulation.md has the current tables.
+edge (tls-records.md). docs/testing/simulation.md has the current tables.
 
 ## What real TCP does that we had not expected
 

@@ -140,7 +140,7 @@ It ran each tuning trace twice for 100 s.
 
 ## What remains
 
-[The held-out result](../docs/measurements.md#hosts-on-mobile-uplinks) is 4.5 points under the ceiling with the test scene, and 3.6 with
+[The held-out result](../docs/reference/measurements.md#hosts-on-mobile-uplinks) is 4.5 points under the ceiling with the test scene, and 3.6 with
 footage. Four of the 24 traces hold 2.4 of those points, and three of them were examined. On two, the link falls from megabits to between 0 and
 300 kbit/s for 10 to 25 s. What was sent before the fall waits in the modem's queue, which no sender can recall, while the ceiling's sender knows the future
 and never queues anything. The third has 20% loss with round trips of 0.6 to 2.3 s, so a repair cannot be in time. Forward error correction

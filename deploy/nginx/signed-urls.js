@@ -1,4 +1,4 @@
-// Verifies the URLs of a router's --cdn-signing NAME=hmac:FILE, in nginx's JavaScript module. docs/cdn.md has the configuration.
+// Verifies the URLs of a router's --cdn-signing NAME=hmac:FILE, in nginx's JavaScript module. docs/guide/cdn.md has the configuration.
 
 import crypto from "crypto";
 

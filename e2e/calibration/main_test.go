@@ -2,7 +2,7 @@
 
 // Package calibration compares the lab's models with what they model, on the same traces: the stream-level TCP model
 // with the kernel, and the hls.js baseline with hls.js in Chromium. It is a package of its own because the whole
-// test process moves to a new network namespace. docs/simulation.md has the commands and the results.
+// test process moves to a new network namespace. docs/testing/simulation.md has the commands and the results.
 package calibration
 
 import (

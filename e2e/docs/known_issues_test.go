@@ -14,7 +14,7 @@ import (
 	"vaselka/e2e/harness"
 )
 
-func TestReadmeListsEachExpectedFailure(t *testing.T) {
+func TestKnownIssuesListEachExpectedFailure(t *testing.T) {
 	listIDs := func(pattern string, paths ...string) (ids []string) {
 		for _, path := range paths {
 			for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(harness.ReadTextFile(t, path), -1) {
@@ -25,5 +25,5 @@ func TestReadmeListsEachExpectedFailure(t *testing.T) {
 	}
 	testPaths, err := filepath.Glob("../*/*_test.go")
 	require.NoError(t, err)
-	assert.Equal(t, listIDs(`Known(?:Issue|Error)\(t, "([A-Z]+-\d+)"`, testPaths...), listIDs(`(?m)^\| ([A-Z]+-\d+) \|`, "../../README.md"))
+	assert.Equal(t, listIDs(`Known(?:Issue|Error)\(t, "([A-Z]+-\d+)"`, testPaths...), listIDs(`(?m)^\| ([A-Z]+-\d+) \|`, "../../docs/known-issues.md"))
 }

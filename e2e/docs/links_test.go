@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -32,11 +31,8 @@ func listAnchors(page string) (anchors []string) {
 }
 
 func TestDocumentationLinksResolve(t *testing.T) {
-	paths, err := filepath.Glob("../../*/*.md")
-	require.NoError(t, err)
-	bugPaths, err := filepath.Glob("../../journal/bugs/*.md")
-	require.NoError(t, err)
-	for _, path := range slices.Concat(paths, bugPaths, []string{"../../README.md", "../../CHANGELOG.md"}) {
+	for name := range strings.FieldsSeq(harness.RunProgram(t, "git", "-C", "../..", "ls-files", "*.md")) {
+		path := filepath.Join("../..", name)
 		for _, match := range linkPattern.FindAllStringSubmatch(harness.ReadTextFile(t, path), -1) {
 			link, err := url.Parse(match[1])
 			require.NoError(t, err, path)
@@ -56,7 +52,7 @@ func TestDocumentationLinksResolve(t *testing.T) {
 
 func TestCommentsNameExistingPages(t *testing.T) {
 	// Each line is FILE:PAGE.
-	for line := range strings.Lines(harness.RunProgram(t, "git", "-C", "../..", "grep", "-oE", `(docs|journal)/[a-z0-9-]+\.md`, "--", ":!*.md")) {
+	for line := range strings.Lines(harness.RunProgram(t, "git", "-C", "../..", "grep", "-oE", `(docs|journal)/[a-z0-9/-]+\.md`, "--", ":!*.md")) {
 		path, page, _ := strings.Cut(strings.TrimSpace(line), ":")
 		assert.FileExists(t, filepath.Join("../..", page), "%s names it", path)
 	}

@@ -10,11 +10,11 @@ import (
 )
 
 // ExpectKnownIssue ends a test that is expected to fail, whose name starts with TestKnownIssue. id is its entry in the
-// README. violation must be nil unless the run had that entry's exact symptom, so that a fix or another symptom fails the test.
+// docs/known-issues.md. violation must be nil unless the run had that entry's exact symptom, so that a fix or another symptom fails the test.
 func ExpectKnownIssue(t *testing.T, id string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatalf("%s did not show its symptom. If it is fixed, make this test assert the right result, and update the README.", id)
+		t.Fatalf("%s did not show its symptom. If it is fixed, make this test assert the right result, and update docs/known-issues.md.", id)
 	}
 	t.Skipf("expected failure of %s: %v", id, violation)
 }

@@ -1,7 +1,7 @@
 //go:build e2e
 
 // Package harness has what several areas of the end-to-end tests share. Those test the vaselka binary from outside, with
-// real processes and with clients that this project did not write. See docs/development.md.
+// real processes and with clients that this project did not write. See docs/testing/development.md.
 package harness
 
 import (

@@ -30,7 +30,7 @@ import (
 // metricsPorts are those of deploy/config, by role.
 var metricsPorts = map[string]int{"router": 8409, "edge": 8449, "relay": 8439, "origin": 8429, "control": 8419, "ingest": 8459}
 
-// zoneMachine is a machine of docs/deployment.md: a loopback address, and a directory in place of /etc/vaselka.
+// zoneMachine is a machine of docs/guide/deployment.md: a loopback address, and a directory in place of /etc/vaselka.
 type zoneMachine struct {
 	name, address, directory string
 	environment              []string
@@ -79,7 +79,7 @@ func (m *zoneMachine) waitUntilHealthy(t *testing.T, role string) {
 // checkListeningPorts requires that the guide's table has every TCP port of the machine, and that none takes a stream key
 // in cleartext.
 func (m *zoneMachine) checkListeningPorts(t *testing.T, streamKey string) {
-	table := regexp.MustCompile(`(?m)^\| [\d, ]+`).FindAllString(harness.ReadTextFile(t, "../../docs/deployment.md"), -1)
+	table := regexp.MustCompile(`(?m)^\| [\d, ]+`).FindAllString(harness.ReadTextFile(t, "../../docs/guide/deployment.md"), -1)
 	hosts := map[string]*harness.FFmpegHost{}
 	for _, match := range regexp.MustCompile(m.address+`:(\d+)`).FindAllStringSubmatch(harness.RunProgram(t, "ss", "--listening", "--tcp", "--numeric"), -1) {
 		address, port := match[0], match[1]
@@ -112,7 +112,7 @@ func waitForCue(t *testing.T, viewer *http.Client, machine *zoneMachine, channel
 	})
 }
 
-// TestDeploymentGuide follows docs/deployment.md, without systemd: install, go live, upgrade and lose a zone.
+// TestDeploymentGuide follows docs/guide/deployment.md, without systemd: install, go live, upgrade and lose a zone.
 //
 //ci:extended the bystanders may not stall
 //ci:cores 4

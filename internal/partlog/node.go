@@ -1,5 +1,5 @@
 // Package partlog is the protocol of the replicated channel log: writer, store member, takeover, read barrier and
-// placement. docs/storage.md gives the rules.
+// placement. docs/internals/storage.md gives the rules.
 //
 // It has no I/O, clock or goroutine of its own. Package replication runs a Node on sockets, a disk and etcd, and the
 // seeded simulation runs the same Node on models of them. Nothing here is safe for concurrent use.

@@ -2,7 +2,7 @@
 
 **Found by** a developer. With one slowdown of 20 s, `TestIrregularEncodersPlayInABrowser/stills-of-four-seconds` listed a gap in 5 of 30 runs.
 
-**Cause.** ffmpeg 5 sends nothing during a still, and then encodes 4 s of audio before its next picture. A trace of the muxer's input on overloaded cores showed that this takes up to 5 s. The pictures are then late, so the next silence shrinks from 4 s to as little as 0.3 s. A silence is [held](../../docs/ingest.md#when-the-host-fails) only for the length of the previous one, so the full silence after it becomes a gap, as documented. Four of the failures were examined. Their playlists hold the picture for 1.3 to 1.9 s, or have late pictures, before their gap.
+**Cause.** ffmpeg 5 sends nothing during a still, and then encodes 4 s of audio before its next picture. A trace of the muxer's input on overloaded cores showed that this takes up to 5 s. The pictures are then late, so the next silence shrinks from 4 s to as little as 0.3 s. A silence is [held](../../docs/reference/ingest.md#when-the-host-fails) only for the length of the previous one, so the full silence after it becomes a gap, as documented. Four of the failures were examined. Their playlists hold the picture for 1.3 to 1.9 s, or have late pictures, before their gap.
 
 **Fix.** The test replays a recording with the same arrival times, from the end of its handshake. It encodes nothing meanwhile. The assertions are unchanged.
 

@@ -23,7 +23,7 @@ An origin now [announces its queue delay](../collapse.md). When CPU time becomes
 of 1,000 channels had no handover, where each had had 4 to 31, and 270 to 480 needless takeovers for encoders. The expected failure, whose stops begin without warning, had 6 takeovers in one run.
 
 That case cannot be removed. Take two runs that are equal until a writer's process stops: in one it resumes after 1 s, and in the other never. No node and no encoder receives anything different
-before that second has passed, and the second run must have a new writer within 800 ms. So the first has one too. `docs/promises.md` lists the assumption.
+before that second has passed, and the second run must have a new writer within 800 ms. So the first has one too. `docs/reference/promises.md` lists the assumption.
 
 ## The limit for irregular stops
 

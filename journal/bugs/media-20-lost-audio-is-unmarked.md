@@ -14,7 +14,7 @@ keyframe, so an immediate one would discard the video up to the next, which is 8
 
 **Limit.** The muxer corrects a drifting audio clock by one or two frames, so a loss of that size has no mark.
 
-**Cost.** One discontinuity for each loss, at which [some stock players](../../docs/playback.md#stock-players) stop.
+**Cost.** One discontinuity for each loss, at which [some stock players](../../docs/reference/playback.md#stock-players) stop.
 
 **Tests.** `TestLostAudioIsMarkedOnceAtTheNextKeyframeAndLosesNoVideo` and `TestAudioThatStartsLateIsNoLoss` in `internal/origin/packager`. Two rows of
 `TestIrregularStreamsLoseNothing` required the missing mark, and now require the mark. So did the stills of four seconds in

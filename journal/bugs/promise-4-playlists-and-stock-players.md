@@ -9,7 +9,7 @@
 | A deleted channel's segments leave early | A deletion must take effect within 2 s. |
 | `EXT-X-INDEPENDENT-SEGMENTS` came and went (fixed) | The host decides where keyframes are, so a constant tag would be false. Without it, players find no keyframe in segments that are listed without parts ([MEDIA-17](media-17-segment-is-not-a-keyframe.md)). The playlists of stock players list all parts, and now omit it. ExoPlayer was measured only with the tag. |
 | VLC 3 stops at a discontinuity in fMP4 | P4 requires that mark. `--loop` works around it. |
-| ExoPlayer with its defaults stops when its edge crashes | The player decides that without a request to the cluster. The [documented settings](../../docs/playback.md#exoplayer) reload it. |
+| ExoPlayer with its defaults stops when its edge crashes | The player decides that without a request to the cluster. The [documented settings](../../docs/reference/playback.md#exoplayer) reload it. |
 | ffmpeg exits after 3.6 s of 503 | P3 forbids the alternative, a stale playlist that is presented as fresh. |
 | Shaka Player stops when the host returns without audio | Media Source Extensions fix a buffer's tracks at its first init section, so a player must start a new source, as ours does. Silence in place of the missing track would avoid that, and was not built. |
 

@@ -36,7 +36,7 @@
 | CON-29 | Scale | Open: PROMISE-5 |
 
 The README's screenshot has been renewed, and nothing says any more that the project's players keep a connection to their backup edge.
-Most figures in `docs/measurements.md` predate these bug fixes.
+Most figures in `docs/reference/measurements.md` predate these bug fixes.
 
 Since the last release, the manual had also gained these exceptions:
 

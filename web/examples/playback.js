@@ -8,7 +8,7 @@ import { EdgeList } from "./edges.js";
 /** hls.js, loaded as a classic script. */
 const Hls = /** @type {any} */ (globalThis).Hls;
 
-/** docs/watch-page.md gives the reason for each setting, and for leaving backBufferLength unset. */
+/** docs/reference/watch-page.md gives the reason for each setting, and for leaving backBufferLength unset. */
 const settings = {
   maxLiveSyncPlaybackRate: 1.1,
   liveSyncDuration: 1.5,

@@ -14,7 +14,7 @@ import (
 	"vaselka/internal/partlog"
 )
 
-// docs/storage.md describes the format. Version 2 differs from 1 only in its record headers, which a reader of 1 would take for damage.
+// docs/internals/storage.md describes the format. Version 2 differs from 1 only in its record headers, which a reader of 1 would take for damage.
 const (
 	fileMagic     = "VSLKLOG"
 	formatVersion = 2

@@ -16,7 +16,7 @@ import (
 // Promise is the name of one of the six promises.
 type Promise string
 
-// The promises, which docs/promises.md states in full.
+// The promises, which docs/reference/promises.md states in full.
 const (
 	P1 Promise = "P1"
 	P2 Promise = "P2"

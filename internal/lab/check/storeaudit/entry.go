@@ -9,7 +9,7 @@ import (
 	"vaselka/internal/lab/check/history"
 )
 
-// This file reads the format that docs/storage.md describes, with no code from the store.
+// This file reads the format that docs/internals/storage.md describes, with no code from the store.
 
 const (
 	fileHeader           = "VSLKLOG\x02"

@@ -1,4 +1,4 @@
-// Package suite lists the jobs of the merge gate and of the extended suite. See docs/development.md.
+// Package suite lists the jobs of the merge gate and of the extended suite. See docs/testing/development.md.
 package suite
 
 import (

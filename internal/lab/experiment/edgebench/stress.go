@@ -97,7 +97,7 @@ func (t *Testbed) Stress(ctx context.Context, tested Case, options StressOptions
 		wait.Sleep(ctx, settlingTime)
 	})
 	if len(plans) < len(options.Experiments) {
-		return nil, fmt.Errorf("experiments are %v, expected distinct names from docs/benchmarks.md", options.Experiments)
+		return nil, fmt.Errorf("experiments are %v, expected distinct names from docs/testing/benchmarks.md", options.Experiments)
 	}
 	var experiments []Experiment
 	for _, plan := range plans {

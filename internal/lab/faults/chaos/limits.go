@@ -9,7 +9,7 @@ import (
 	"vaselka/internal/lab/experiment/scenario"
 )
 
-// The targets that docs/promises.md states.
+// The targets that docs/reference/promises.md states.
 const (
 	crashPartInterval    = 400 * time.Millisecond
 	silencePartInterval  = 800 * time.Millisecond

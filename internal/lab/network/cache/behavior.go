@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// behavior lists a vendor's documented departures from RFC 9111, after the settings of docs/cdn.md. Where the
+// behavior lists a vendor's documented departures from RFC 9111, after the settings of docs/guide/cdn.md. Where the
 // documentation is silent or conditional, it takes the worse case.
 type behavior struct {
 	// statuses are the only ones that are stored, unless it is nil.

@@ -1,4 +1,4 @@
-// Package cache runs HTTP caches in front of edges: Varnish and nginx with only the settings of docs/cdn.md, and models
+// Package cache runs HTTP caches in front of edges: Varnish and nginx with only the settings of docs/guide/cdn.md, and models
 // of what commercial CDNs document about themselves.
 package cache
 
