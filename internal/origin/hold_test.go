@@ -45,8 +45,9 @@ func TestHeldFramesDelayNoPart(t *testing.T) {
 				publisher.Abort()
 				close(delays)
 				require.Greater(t, holdCount, 15)
+				// A record without viewers waits for the next tick. It also takes the round trips from the encoder and to a store.
 				for delay := range delays {
-					require.LessOrEqual(t, delay, partlog.TickInterval, "a frame lasts %v", frameDuration)
+					require.LessOrEqual(t, delay, partlog.TickInterval+4*memnet.Latency, "a frame lasts %v", frameDuration)
 				}
 			})
 		})

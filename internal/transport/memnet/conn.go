@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// latency is the time from a write until the peer can read it. It resembles that of a loopback socket.
-const latency = 50 * time.Microsecond
+// Latency is the time from a write until the peer can read it. It resembles that of a loopback socket.
+const Latency = 50 * time.Microsecond
 
 // Conn is one end of a connection. Its buffer has no limit, so a write never blocks.
 type Conn struct {
@@ -71,7 +71,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 		return 0, syscall.EPIPE
 	}
 	size := len(data)
-	time.AfterFunc(latency, func() { c.update(func() { c.peer.arrivedSize += size }) })
+	time.AfterFunc(Latency, func() { c.update(func() { c.peer.arrivedSize += size }) })
 	return c.peer.received.Write(data)
 }
 

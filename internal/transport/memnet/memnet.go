@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"vaselka/internal/transport/wait"
 	"vaselka/internal/transport/wire"
 )
 
@@ -44,6 +45,7 @@ func RunTest(t *testing.T, test func(*testing.T)) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(startTime))
+		wait.RestartAlignment()
 		t.Cleanup(func() { time.Sleep(shutdownDuration) })
 		test(t)
 	})

@@ -3,6 +3,7 @@ package wait
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,10 +28,16 @@ func SleepUntil(ctx context.Context, deadline time.Time) bool {
 // AlignmentInterval separates the instants at which aligned timers fire.
 const AlignmentInterval = 20 * time.Millisecond
 
-var alignmentEpoch = time.Now()
+// alignmentEpoch differs between processes, so that the nodes of a cluster do not all send at the same instants.
+var alignmentEpoch atomic.Pointer[time.Time]
+
+func init() { RestartAlignment() }
+
+// RestartAlignment makes the present an instant at which aligned timers fire. On a fake clock, that makes their phase repeatable.
+func RestartAlignment() { alignmentEpoch.Store(new(time.Now())) }
 
 // Align lengthens duration by less than AlignmentInterval, so that the timers of many connections wake the process together.
 func Align(duration time.Duration) time.Duration {
-	excess := (time.Since(alignmentEpoch) + duration) % AlignmentInterval
+	excess := (time.Since(*alignmentEpoch.Load()) + duration) % AlignmentInterval
 	return duration + (AlignmentInterval-excess)%AlignmentInterval
 }
