@@ -30,7 +30,7 @@ func TestEveryRoleRefusesUnknownSettings(t *testing.T) {
 
 func TestEverySettingIsDocumented(t *testing.T) {
 	var pages []byte
-	for _, name := range []string{"reference/configuration.md", "internals/edge.md"} {
+	for _, name := range []string{"reference/configuration.md", "reference/edge.md"} {
 		page, err := os.ReadFile("../../docs/" + name)
 		require.NoError(t, err)
 		pages = append(pages, page...)

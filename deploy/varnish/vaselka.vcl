@@ -3,7 +3,7 @@ vcl 4.1;
 import std;
 
 # Varnish 7 in front of one Vaselka edge. Unlike an ordinary cache, it verifies playback tokens and keeps promise P3.
-# Change the backend and the secret, and leave the rest. docs/reference/playback.md has the commands.
+# Change the backend and the secret, and leave the rest. docs/reference/cdn.md has the commands.
 
 backend edge {
     .host = "127.0.0.1:8440";

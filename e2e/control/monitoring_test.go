@@ -99,7 +99,7 @@ func TestAlertRulesAndDashboard(t *testing.T) {
 		assert.NotContains(t, metrics, "shop", "no label of %s may name a channel", node.Name)
 		exported.WriteString(metrics)
 	}
-	for _, path := range []string{alertRulesPath, "../../docs/guide/monitoring.md", "../../docs/guide/deployment.md"} {
+	for _, path := range []string{alertRulesPath, "../../docs/guide/monitoring.md", "../../docs/guide/operations.md", "../../docs/reference/health.md"} {
 		for _, name := range regexp.MustCompile(`\b(vaselka|etcd)_[a-z_]*[a-z]\b`).FindAllString(harness.ReadTextFile(t, path), -1) {
 			assert.True(t, strings.Contains(exported.String(), " "+strings.TrimSuffix(name, "_bucket")+" "), "%s names %s", path, name)
 		}
@@ -110,7 +110,7 @@ func TestAlertRulesAndDashboard(t *testing.T) {
 	waitForSample(t, prometheusURL, `ALERTS{alertname="VaselkaChannelsImpaired"}`)
 }
 
-// TestRecoveryFromAFullEtcd follows the procedure of docs/guide/deployment.md.
+// TestRecoveryFromAFullEtcd follows the procedure of docs/guide/operations.md.
 func TestRecoveryFromAFullEtcd(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, launcher.Config{

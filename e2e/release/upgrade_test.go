@@ -33,7 +33,7 @@ type rollingUpgrade struct {
 	faultCount int
 }
 
-// TestRollingUpgrade follows the procedure of docs/guide/deployment.md, with a failover from each version to the other. No earlier
+// TestRollingUpgrade follows the procedure of docs/guide/operations.md, with a failover from each version to the other. No earlier
 // release has the present protocol version, so both versions are the binary under test.
 //
 //ci:extended the bystanders may not stall

@@ -25,7 +25,7 @@ Three ways to bind a registration to today's certificates were examined, and not
 Pinning each name to its first key therefore tells no two nodes apart. Requiring the registered address to be the connection's source breaks nodes behind NAT, and
 the thief registers his own. Accepting only the roster's names would end the promise that a node is added by starting it.
 
-The manual now says how to [replace the CA](../../docs/guide/deployment.md#replace-the-ca). In one run, a show played after each of its three rolling restarts.
+The manual now says how to [replace the CA](../../docs/guide/operations.md#replace-the-ca). In one run, a show played after each of its three rolling restarts.
 
 ## Cost
 

@@ -23,7 +23,7 @@ const (
 type services map[string][]topology.Role
 
 // policy is all that a role may do, besides registering nodes of its own role. Control nodes run etcd, and so have
-// every permission in it. docs/guide/deployment.md repeats the etcd tables.
+// every permission in it. docs/reference/security.md repeats the etcd tables.
 var policy = map[topology.Role]struct {
 	metadata.Permissions
 	calls services

@@ -28,7 +28,7 @@ func (r historyRefusal) Error() string { return "etcd is refused, because " + st
 const (
 	errEmptyHistory   historyRefusal = "it is a new cluster without a restore or a channel, and this node has seen another's channels"
 	errEarlierHistory historyRefusal = "this node has seen the channels of a later cluster"
-	errLowerRevision  historyRefusal = `it lacks revisions that this node has seen; see "Old data of control nodes" in docs/guide/deployment.md`
+	errLowerRevision  historyRefusal = `it lacks revisions that this node has seen; see "Old data of control nodes" in docs/guide/operations.md`
 )
 
 // generateHistoryID returns a random ID that includes the time, which orders a recovered etcd after its predecessor.

@@ -80,7 +80,7 @@ func (m *Member) checkReports(ctx context.Context, running *runningMember) error
 	current, err := m.readCurrentRecord(ctx)
 	for _, report := range reports {
 		if err == nil && report.Record.ClusterID == current.ClusterID && !current.Includes(report.Record) {
-			return fmt.Errorf(`%s has seen the Raft position %+v, and etcd is at %+v; see "Old data of control nodes" in docs/guide/deployment.md`,
+			return fmt.Errorf(`%s has seen the Raft position %+v, and etcd is at %+v; see "Old data of control nodes" in docs/guide/operations.md`,
 				report.Name, report.Record.Position, current.Position)
 		}
 	}
