@@ -18,6 +18,8 @@ paths:
       summary: List channels in name order, without their trees
       parameters:
         - { name: live, in: query, schema: { type: boolean } }
+        - { name: suspended, in: query, schema: { type: boolean } }
+        - { $ref: "#/components/parameters/Label" }
         - { name: limit, in: query, description: By default all channels are listed, schema: { type: integer, minimum: 1 } }
         - { name: after, in: query, description: The previous page's next_after, schema: { type: string } }
       responses:
@@ -134,10 +136,39 @@ paths:
     post:
       operationId: createToken
       summary: Issue a playback token, for use as /t/{token}/live/{name}/index.m3u8
-      description: 409 if the control node has no --playback-key-file.
+      description: 409 if the control node has no --playback-key-file, or the viewer is revoked.
       requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/TokenRequest" } } } }
       responses:
         "201": { description: The token, content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}/viewers:
+    parameters: [{ $ref: "#/components/parameters/Name" }]
+    get:
+      operationId: listRevokedViewers
+      summary: List the revoked viewers in the order of their IDs
+      responses:
+        "200":
+          description: The revoked viewers
+          content: { application/json: { schema: { type: object, properties: { revoked_viewers: { type: array, items: { $ref: "#/components/schemas/RevokedViewer" } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}/viewers/{id}:
+    parameters:
+      - { $ref: "#/components/parameters/Name" }
+      - { name: id, in: path, required: true, description: A token's viewer_id, schema: { type: string } }
+    delete:
+      operationId: revokeViewer
+      summary: Refuse every token with this viewer_id for 30 days, including later ones
+      description: 429 with 10,000 revoked viewers in the channel, or 100,000 in the cluster. 409 if the cluster has no playback keys.
+      responses:
+        "204": { description: "No node serves the viewer, live or in replays" }
+        "202": { $ref: "#/components/responses/Pending" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: readmitViewer
+      summary: Accept the viewer's tokens again
+      responses:
+        "204": { description: The viewer is not revoked }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/broadcasts:
     parameters: [{ $ref: "#/components/parameters/Name" }]
@@ -185,6 +216,7 @@ paths:
         - { name: end_date, in: query, description: The first date that is excluded, schema: { type: string } }
         - { name: period, in: query, description: "In UTC. By default, each channel has one row.", schema: { type: string, enum: [hour, day, month] } }
         - { name: channel, in: query, description: Only the existing channel of this name, schema: { type: string } }
+        - { $ref: "#/components/parameters/Label" }
         - { name: limit, in: query, description: The number of channels, schema: { type: integer, minimum: 1, maximum: 1000, default: 1000 } }
         - { name: after, in: query, description: The previous page's next_after, schema: { type: string } }
       responses:
@@ -311,6 +343,7 @@ components:
     adminToken: { type: http, scheme: bearer, description: An operation outside the token's scopes gets a 403 }
   parameters:
     Name: { name: name, in: path, required: true, schema: { type: string } }
+    Label: { name: label, in: query, description: "KEY=VALUE, or KEY for any value. Only the channels that match all are listed.", schema: { type: array, items: { type: string } } }
   responses:
     Pending:
       description: The change is made, but may not hold on every node or outlast a failure yet. Repeat the request.
@@ -381,6 +414,20 @@ components:
         retention_seconds: { type: integer, minimum: 0, description: The time for which media is kept after its broadcast. The default is 30 days. }
         thinning_seconds: { type: integer, minimum: 0, description: The time after a broadcast from which only `thinned_rung` is kept. By default never. }
         thinned_rung: { type: string, description: By default the highest }
+        suspended: { type: boolean, description: "Takes the channel down within 2 s. It ends the broadcast, refuses hosts, and gives the recordings only to moderators." }
+        labels: { $ref: "#/components/schemas/Labels" }
+    Labels:
+      type: object
+      description: Your own attributes of a channel. A change replaces all of them.
+      maxProperties: 32
+      propertyNames: { pattern: "^[A-Za-z0-9][A-Za-z0-9_./-]{0,62}$" }
+      additionalProperties: { type: string, maxLength: 256 }
+    RevokedViewer:
+      type: object
+      properties:
+        channel_id: { type: string }
+        viewer_id: { type: string }
+        expires_at: { type: string, format: date-time, description: The revocation is forgotten within an hour after it }
     Broadcast:
       type: object
       properties:
@@ -526,6 +573,7 @@ components:
       properties:
         archived_id: { type: string, description: "The id of a channel in /v1/archive/channels that does not exist. The new one takes over its history and recording settings." }
         name: { type: string, pattern: "^[a-z0-9][a-z0-9_-]{0,63}$" }
+        labels: { $ref: "#/components/schemas/Labels" }
         stream_key: { $ref: "#/components/schemas/ChosenKey" }
     CreateKeyRequest:
       type: object
@@ -581,6 +629,8 @@ components:
       type: object
       properties:
         lifetime_seconds: { type: integer, default: 3600, minimum: 1, maximum: 2592000 }
+        viewer_id: { type: string, maxLength: 128, description: "Names the viewer, who can then be revoked" }
+        scope: { type: string, enum: [moderator], description: "Also plays the recordings of a suspended channel. The admin token needs the scope `channels` too." }
     Token:
       type: object
       properties:
@@ -634,6 +684,7 @@ components:
         created_at: { type: string, format: date-time }
         discontinuity_limit: { type: integer, description: A restore continues the discontinuity sequence numbers above it }
         sequence_limit: { type: integer, description: A restore numbers all media above it }
+        revoked_viewers: { type: array, items: { $ref: "#/components/schemas/RevokedViewer" } }
         channels:
           type: object
           description: Keyed by channel name
@@ -643,6 +694,7 @@ components:
               id: { type: string }
               created_at: { type: string, format: date-time }
               settings: { $ref: "#/components/schemas/Settings" }
+              revocation_id: { type: string, description: Changes whenever a viewer is revoked }
               enforces_tokens: { type: boolean, description: "Unless the channel is public, it needs tokens even at nodes without playback keys" }
               stream_keys:
                 type: array
@@ -697,6 +749,7 @@ components:
         type: { type: string, enum: [broadcast.started, broadcast.away, broadcast.resumed, broadcast.late, broadcast.on_time, broadcast.ended, cue.started, cue.updated, cue.ended] }
         source_delay_seconds: { type: number, description: "In broadcast.late, the time from capture to the writer" }
         cue: { $ref: "#/components/schemas/Cue" }
+        labels: { $ref: "#/components/schemas/Labels" }
         channel: { type: string }
         broadcast_id: { type: string }
         end_reason: { type: string, description: "This and the totals below are in broadcast.ended, unless the archive is off or unavailable" }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"strings"
 	"time"
 
@@ -42,10 +41,10 @@ func newChannelCommand() *cobra.Command {
 			func(ctx context.Context, client *admin.Client, arguments []string) error {
 				return client.RevokeKey(ctx, arguments[0], arguments[1])
 			}),
-		newTokenCommand(options),
 		newBackupCommand(options),
 		newRestoreCommand(options),
 	)
+	command.AddCommand(newViewerCommands(options)...)
 	command.AddCommand(newCueCommands(options)...)
 	command.AddCommand(newHistoryCommands(options)...)
 	return command
@@ -55,6 +54,8 @@ func newListCommand(options *adminOptions) *cobra.Command {
 	var query admin.ChannelQuery
 	flags := pflag.NewFlagSet("list", pflag.ContinueOnError)
 	isLive := flags.Bool("live", false, "list only live channels; --live=false lists the others")
+	isSuspended := flags.Bool("suspended", false, "list only suspended channels; --suspended=false lists the others")
+	flags.StringArrayVar(&query.Labels, "label", nil, "list only the channels with this `KEY=VALUE`, or with this KEY; repeat it to require several")
 	flags.IntVar(&query.Limit, "limit", 0, "largest `number` of channels to list (default: all)")
 	flags.StringVar(&query.After, "after", "", "list only the channels after this `name`")
 	command := adminCall[admin.ChannelList]{
@@ -63,27 +64,14 @@ func newListCommand(options *adminOptions) *cobra.Command {
 			if flags.Changed("live") {
 				query.IsLive = isLive
 			}
+			if flags.Changed("suspended") {
+				query.IsSuspended = isSuspended
+			}
 			return client.QueryChannels(ctx, query)
 		},
 		print: printChannels,
 	}.buildCommand(options)
 	command.Flags().AddFlagSet(flags)
-	return command
-}
-
-func newTokenCommand(options *adminOptions) *cobra.Command {
-	var lifetime time.Duration
-	command := adminCall[admin.Token]{
-		use: "token NAME", summary: "Print a playback token", arguments: cobra.ExactArgs(1),
-		call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.Token, error) {
-			if lifetime <= 0 {
-				return admin.Token{}, fmt.Errorf("--lifetime is %v, expected above 0", lifetime)
-			}
-			return client.CreateToken(ctx, arguments[0], admin.TokenRequest{LifetimeSeconds: int(math.Ceil(lifetime.Seconds()))})
-		},
-		print: func(output io.Writer, token admin.Token) { fmt.Fprintln(output, token.Token) },
-	}.buildCommand(options)
-	command.Flags().DurationVar(&lifetime, "lifetime", time.Hour, "time until the token expires")
 	return command
 }
 

@@ -75,10 +75,11 @@ func newHistoryCommands(options *adminOptions) []*cobra.Command {
 
 func newUsageCommand(options *adminOptions) *cobra.Command {
 	var startDate, endDate, period string
+	var labels []string
 	command := adminCall[admin.UsageList]{
 		use: "usage [NAME]", summary: "Sum up the usage of one channel or of each", arguments: cobra.MaximumNArgs(1),
 		call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.UsageList, error) {
-			return client.ListUsage(ctx, url.Values{"channel": arguments, "start_date": {startDate}, "end_date": {endDate}, "period": {period}})
+			return client.ListUsage(ctx, url.Values{"channel": arguments, "start_date": {startDate}, "end_date": {endDate}, "period": {period}, "label": labels})
 		},
 		print: func(output io.Writer, list admin.UsageList) {
 			fmt.Fprintln(output, "CHANNEL\tPERIOD\t"+usageColumns)
@@ -93,6 +94,7 @@ func newUsageCommand(options *adminOptions) *cobra.Command {
 	}.buildCommand(options)
 	command.Flags().StringVar(&startDate, "start-date", "", "first `date`, such as 2027-01-01 or 2027-01-07T18:00:00Z")
 	command.Flags().StringVar(&endDate, "end-date", "", "first `date` that is excluded")
+	command.Flags().StringArrayVar(&labels, "label", nil, "sum up only the channels with this `KEY=VALUE`, or with this KEY; repeat it to require several")
 	command.Flags().StringVar(&period, "period", "", "print a row for each `hour`, day or month, in UTC")
 	return command
 }

@@ -5,6 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -26,6 +29,8 @@ func newSetCommand(options *adminOptions) *cobra.Command {
 	retentionSeconds := flags.Int64("retention-seconds", 0, "`seconds` for which a broadcast's media is kept; 0 for 30 days")
 	thinningSeconds := flags.Int64("thinning-seconds", 0, "`seconds` after a broadcast from which only --thinned-rung is kept; 0 for never")
 	thinnedRung := flags.String("thinned-rung", "", "`rung` that outlasts the thinning; empty for the highest")
+	isSuspended := flags.Bool("suspended", false, "take the channel down: stop its show, refuse its host, and give its recordings only to moderators")
+	labels := addLabelsFlag(flags)
 	command := adminCall[admin.Channel]{
 		use: "set NAME", summary: "Change the settings that the flags name", arguments: cobra.ExactArgs(1),
 		call: func(ctx context.Context, client *admin.Client, arguments []string) (_ admin.Channel, err error) {
@@ -64,6 +69,15 @@ func newSetCommand(options *adminOptions) *cobra.Command {
 			if flags.Changed("thinned-rung") {
 				patch.ThinnedRung = thinnedRung
 			}
+			if flags.Changed("suspended") {
+				patch.IsSuspended = isSuspended
+			}
+			if flags.Changed("labels") {
+				patch.Labels = new(metadata.Labels)
+				if *patch.Labels, err = parseLabels(*labels); err != nil {
+					return admin.Channel{}, err
+				}
+			}
 			return client.UpdateSettings(ctx, arguments[0], patch)
 		},
 		print: printChannel,
@@ -72,8 +86,30 @@ func newSetCommand(options *adminOptions) *cobra.Command {
 	return command
 }
 
+func addLabelsFlag(flags *pflag.FlagSet) *[]string {
+	return flags.StringSlice("labels", nil, "all of the channel's `labels`, such as seller=42,category=shoes; empty for none")
+}
+
+func parseLabels(texts []string) (metadata.Labels, error) {
+	labels := metadata.Labels{}
+	for _, text := range config.TrimList(texts) {
+		key, value, hasValue := strings.Cut(text, "=")
+		if _, isRepeated := labels[key]; !hasValue || isRepeated {
+			return nil, fmt.Errorf(`--labels has %.80q, expected KEY=VALUE with a key of its own; put "KEY=A,B" in double quotes`, text)
+		}
+		labels[key] = value
+	}
+	return labels, labels.Validate()
+}
+
 // printSettings prints those that differ from the default.
 func printSettings(output io.Writer, settings metadata.ChannelSettings) {
+	if settings.IsSuspended {
+		fmt.Fprintln(output, "Setting\tsuspended")
+	}
+	for _, key := range slices.Sorted(maps.Keys(settings.Labels)) {
+		fmt.Fprintf(output, "Label\t%s=%s\n", key, settings.Labels[key])
+	}
 	if len(settings.Ladder) > 0 {
 		fmt.Fprintf(output, "Setting\tladder %v\n", settings.Ladder)
 	}

@@ -17,10 +17,16 @@ import (
 
 func newCreateCommand(options *adminOptions) *cobra.Command {
 	var archivedID uint64
+	var labelTexts *[]string
 	command := buildIssuingCommand(options, "create NAME", "Create a channel and print its stream key",
 		func(ctx context.Context, client *admin.Client, name string) (admin.IssuedKey, error) {
-			return client.CreateChannel(ctx, admin.CreateChannelRequest{Name: name, ArchivedID: archivedID})
+			labels, err := parseLabels(*labelTexts)
+			if err != nil {
+				return admin.IssuedKey{}, err
+			}
+			return client.CreateChannel(ctx, admin.CreateChannelRequest{Name: name, ArchivedID: archivedID, Labels: labels})
 		})
+	labelTexts = addLabelsFlag(command.Flags())
 	command.Flags().Uint64Var(&archivedID, "archived-id", 0, "take over the history of the deleted channel with this `ID`, from \"channel archived\"")
 	return command
 }

@@ -22,10 +22,10 @@ func TestScopedTokenAllowsOnlyItsOperations(t *testing.T) {
 	t.Parallel()
 	memnet.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
-		const cuesPath = " /v1/channels/{name}/cues"
+		const cuesPath, viewersPath = " /v1/channels/{name}/cues", " /v1/channels/{name}/viewers"
 		for scope, expected := range map[admin.Scope][]string{
 			admin.ScopeCues:     {"GET" + cuesPath, "POST" + cuesPath, "PATCH" + cuesPath + "/{id}", "DELETE" + cuesPath + "/{id}"},
-			admin.ScopePlayback: {"POST /v1/channels/{name}/tokens"},
+			admin.ScopePlayback: {"POST /v1/channels/{name}/tokens", "GET" + viewersPath, "DELETE" + viewersPath + "/{id}", "PUT" + viewersPath + "/{id}"},
 			admin.ScopeRead: {
 				"GET /v1/channels", "GET /v1/channels/{name}", "GET /v1/nodes", "GET /v1/pathways",
 				"GET /v1/channels/{name}/broadcasts", "GET /v1/channels/{name}/broadcasts/{id}", "GET /v1/usage", "GET /v1/archive/channels",

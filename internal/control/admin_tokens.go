@@ -21,6 +21,9 @@ import (
 // scopedTokenPrefix starts every issued token, so that secret scanners can find one.
 const scopedTokenPrefix = "vaselka_"
 
+// fileTokenName stands in the log for Config.AdminToken. No issued token can have it.
+const fileTokenName = "(admin-token-file)"
+
 // maxRevokedHashCount bounds the size of one name's value.
 const maxRevokedHashCount = 1000
 
@@ -80,18 +83,28 @@ func (a *API) mayAwaitToken(request *http.Request) bool {
 	return a.Channels.CheckPopulated(ctx) != nil
 }
 
+func hasScope(scopes []admin.Scope, required admin.Scope) bool {
+	return slices.Contains(scopes, required) || slices.Contains(scopes, admin.ScopeAdmin)
+}
+
 func (a *API) findScopes(token string) []admin.Scope {
+	_, scopes := a.findToken(token)
+	return scopes
+}
+
+// findToken returns no scopes for a token that the cache lacks.
+func (a *API) findToken(token string) (name string, scopes []admin.Scope) {
 	// Hashes have equal lengths, so the comparison's duration does not reveal the token's.
 	hash := []byte(hashToken(token))
 	if subtle.ConstantTimeCompare(hash, []byte(hashToken(a.AdminToken))) == 1 {
-		return []admin.Scope{admin.ScopeAdmin}
+		return fileTokenName, []admin.Scope{admin.ScopeAdmin}
 	}
 	for _, entry := range a.ScopedTokens.ListCached() {
 		if subtle.ConstantTimeCompare(hash, []byte(entry.Value.SHA256)) == 1 {
-			return entry.Value.Scopes
+			return entry.Key, entry.Value.Scopes
 		}
 	}
-	return nil
+	return "", nil
 }
 
 func validateScopedToken(name string, scopes []admin.Scope) error {

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net/http"
 	"reflect"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -117,6 +116,9 @@ func (a *API) listRoutes() []route {
 		newRoute("PATCH /v1/channels/{name}/cues/{id}", admin.ScopeCues, http.StatusOK, a.updateCue),
 		newActionRoute("DELETE /v1/channels/{name}/cues/{id}", admin.ScopeCues, a.endCue),
 		newRoute("POST /v1/channels/{name}/tokens", admin.ScopePlayback, http.StatusCreated, a.createToken),
+		newRoute("GET /v1/channels/{name}/viewers", admin.ScopePlayback, http.StatusOK, a.listRevokedViewers),
+		newActionRoute("DELETE /v1/channels/{name}/viewers/{id}", admin.ScopePlayback, a.revokeViewer),
+		newActionRoute("PUT /v1/channels/{name}/viewers/{id}", admin.ScopePlayback, a.readmitViewer),
 		newRoute("GET /v1/channels/{name}/broadcasts", admin.ScopeRead, http.StatusOK, withArchive(a, a.listBroadcasts)),
 		newRoute("GET /v1/channels/{name}/broadcasts/{id}", admin.ScopeRead, http.StatusOK, withArchive(a, a.getBroadcast)),
 		newRoute("PATCH /v1/channels/{name}/broadcasts/{id}", admin.ScopeChannels, http.StatusOK, withArchive(a, a.updateBroadcast)),
@@ -141,8 +143,8 @@ func NewAPI(config Config) *API {
 	api := &API{Config: config, mux: http.NewServeMux()}
 	methodsByPath := make(map[string][]string)
 	for _, route := range api.listRoutes() {
-		// A cue's ID may be "/", which only a wildcard for the rest of the path matches.
-		pattern := strings.Replace(route.pattern, "/cues/{id}", "/cues/{id...}", 1)
+		// The ID of a cue or a viewer may be "/", which only a wildcard for the rest of the path matches.
+		pattern := strings.NewReplacer("/cues/{id}", "/cues/{id...}", "/viewers/{id}", "/viewers/{id...}").Replace(route.pattern)
 		api.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			api.serveRoute(writer, request, route)
 		})
@@ -196,7 +198,7 @@ func (a *API) authorizeAndHandle(request *http.Request, route route) (any, error
 		if scopes == nil {
 			return errUnauthorized
 		}
-		if !slices.Contains(scopes, route.scope) && !slices.Contains(scopes, admin.ScopeAdmin) {
+		if !hasScope(scopes, route.scope) {
 			// Like every refusal, it waits for etcd, so admin.Client.PreferAvailableNode works with any scope.
 			_ = waitUntilConfirmed(request.Context(), a.ScopedTokens)
 			return newError(http.StatusForbidden, "the admin token has the scopes %q, and %s needs %q", scopes, route.pattern, route.scope)
@@ -222,6 +224,7 @@ func (a *API) authorizeAndHandle(request *http.Request, route route) (any, error
 
 func (a *API) serveRoute(writer http.ResponseWriter, request *http.Request, route route) {
 	startedAt := time.Now()
+	tokenName, _ := a.findToken(getBearerToken(request)) // The request may revoke its own token.
 	result, err := a.authorizeAndHandle(request, route)
 	result, err = a.confirmOutcome(request, route, startedAt, result, err)
 	statusCode, loggedPath := route.statusCode, request.URL.Path
@@ -240,7 +243,7 @@ func (a *API) serveRoute(writer http.ResponseWriter, request *http.Request, rout
 	}
 	if request.Method != http.MethodGet {
 		a.Logger.Info("admin request", "method", request.Method, "path", loggedPath,
-			"status", statusCode, "remote_address", request.RemoteAddr)
+			"status", statusCode, "token_name", tokenName, "remote_address", request.RemoteAddr)
 	}
 	writeJSON(writer, statusCode, result)
 }

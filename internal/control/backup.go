@@ -11,6 +11,7 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
 )
@@ -44,6 +45,10 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 		return admin.Backup{}, err
 	}
 	if backup.PathwayWeights, err = a.Pathways.ReadWeights(request.Context()); err != nil {
+		return admin.Backup{}, err
+	}
+	// This read follows that of the channels, so it has every revocation that their RevocationID stands for.
+	if backup.RevokedViewers, err = a.Channels.ListRevokedViewers(request.Context(), 0); err != nil {
 		return admin.Backup{}, err
 	}
 	tokens, _, err := a.ScopedTokens.ListAtRevision(request.Context(), revision)
@@ -80,6 +85,11 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 			return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: %v", err)
 		}
 	}
+	for _, viewer := range backup.RevokedViewers {
+		if err := media.ValidateViewerID(viewer.ViewerID); err != nil {
+			return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: revoked_viewers: %v", err)
+		}
+	}
 	if err := validateNodeRoles(backup.NodeRoles); err != nil {
 		return admin.RestoreResult{}, err
 	}
@@ -105,6 +115,9 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 		return admin.RestoreResult{}, err
 	}
 	if err := a.restorePathwayWeights(request.Context(), backup.PathwayWeights); err != nil {
+		return admin.RestoreResult{}, err
+	}
+	if err := a.restoreRevokedViewers(request.Context(), backup); err != nil {
 		return admin.RestoreResult{}, err
 	}
 	for name, channel := range backup.Channels {

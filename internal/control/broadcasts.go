@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
@@ -15,13 +14,6 @@ import (
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
 )
-
-const (
-	defaultTokenLifetimeSeconds = 3600
-	maxTokenLifetimeSeconds     = 30 * 24 * 3600
-)
-
-var errNoPlaybackKeys = newError(http.StatusConflict, "playback tokens are off: this control node has no --playback-key-file")
 
 // Writers sends idempotent commands to the origin that writes a channel. origin.Client implements it.
 type Writers interface {
@@ -139,21 +131,4 @@ func (a *API) confirmRevocation(ctx context.Context, channelName string) error {
 		return newPendingError("the change is recorded, but the broadcast may still be on the air: %v", err)
 	}
 	return err
-}
-
-func (a *API) createToken(request *http.Request, body admin.TokenRequest) (admin.Token, error) {
-	if body.LifetimeSeconds < 0 || body.LifetimeSeconds > maxTokenLifetimeSeconds {
-		return admin.Token{}, newError(http.StatusBadRequest, "lifetime_seconds is %d, expected 1 to %d", body.LifetimeSeconds, maxTokenLifetimeSeconds)
-	}
-	if a.TokenKeys == nil {
-		return admin.Token{}, errNoPlaybackKeys
-	}
-	channel, err := a.findChannel(request)
-	if err != nil {
-		return admin.Token{}, err
-	}
-	lifetime := time.Duration(cmp.Or(body.LifetimeSeconds, defaultTokenLifetimeSeconds)) * time.Second
-	expiry := time.Now().UTC().Add(lifetime).Truncate(time.Second)
-	signed, err := a.TokenKeys.SignForChannelID(channel.Key, channel.Value.ID, a.Channels.GetHistoryID(), channel.Revision, expiry)
-	return admin.Token{Token: signed, ExpiresAt: expiry}, err
 }

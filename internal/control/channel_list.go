@@ -22,7 +22,8 @@ func (a *API) listChannels(request *http.Request, _ noBody) (admin.ChannelList, 
 		return admin.ChannelList{}, err
 	}
 	entries := slices.DeleteFunc(a.Channels.ListCached(), func(entry channelEntry) bool {
-		return entry.Key <= query.After || query.IsLive != nil && *query.IsLive != a.state(entry).IsLive()
+		return entry.Key <= query.After || query.IsLive != nil && *query.IsLive != a.state(entry).IsLive() ||
+			query.IsSuspended != nil && *query.IsSuspended != entry.Value.Settings.IsSuspended || !entry.Value.Settings.Labels.MatchesAll(query.Labels)
 	})
 	list := admin.ChannelList{Channels: []admin.Channel{}, IsStale: !a.Channels.IsCurrent()}
 	if len(entries) > query.Limit {
@@ -53,15 +54,36 @@ func parseChannelQuery(values url.Values) (query admin.ChannelQuery, err error) 
 				return query, newError(http.StatusBadRequest, "limit is %.40q, expected an integer of at least 1", value)
 			}
 		case "live":
-			query.IsLive = new(bool)
-			if *query.IsLive, err = strconv.ParseBool(value); err != nil {
-				return query, newError(http.StatusBadRequest, "live is %.40q, expected true or false", value)
-			}
+			query.IsLive, err = parseBoolParameter(name, value)
+		case "suspended":
+			query.IsSuspended, err = parseBoolParameter(name, value)
+		case "label":
+			query.Labels, err = parseLabelParameters(values)
 		default:
-			return query, newError(http.StatusBadRequest, "query parameter %.40q is unknown, expected after, limit or live", name)
+			return query, newError(http.StatusBadRequest, "query parameter %.40q is unknown, expected after, label, limit, live or suspended", name)
+		}
+		if err != nil {
+			return query, err
 		}
 	}
 	return query, nil
+}
+
+func parseBoolParameter(name, text string) (*bool, error) {
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		return nil, newError(http.StatusBadRequest, "%s is %.40q, expected true or false", name, text)
+	}
+	return &value, nil
+}
+
+func parseLabelParameters(values url.Values) (selectors []string, err error) {
+	for _, selector := range values["label"] {
+		if err := metadata.ValidateLabelSelector(selector); err != nil {
+			return nil, newError(http.StatusBadRequest, "%v", err)
+		}
+	}
+	return values["label"], nil
 }
 
 // classifyBroadcast takes a result of API.state.

@@ -68,6 +68,9 @@ func (a *API) createChannel(request *http.Request, body admin.CreateChannelReque
 	if err := media.ValidateChannelName(body.Name); err != nil {
 		return admin.IssuedKey{}, newError(http.StatusBadRequest, "%v", err)
 	}
+	if err := body.Labels.Validate(); err != nil {
+		return admin.IssuedKey{}, newError(http.StatusBadRequest, "%v", err)
+	}
 	issued, key, err := issueKey(body.Name, body.StreamKey)
 	if err != nil {
 		return admin.IssuedKey{}, err
@@ -79,7 +82,9 @@ func (a *API) createChannel(request *http.Request, body admin.CreateChannelReque
 		if err := a.adoptArchivedChannel(request.Context(), &channel, body.ArchivedID); err != nil {
 			return admin.IssuedKey{}, err
 		}
+		channel.RevocationID = metadata.GenerateRevocationID() // The ID's revoked viewers stay revoked.
 	}
+	channel.Settings.Labels = body.Labels
 	channel.EnforcesTokens, issued.ChannelID = a.TokenKeys != nil, channel.ID
 	isCreated, err := a.Channels.CreateWithUsedID(request.Context(), body.Name, channel, checkID)
 	if err == nil && !isCreated {

@@ -24,7 +24,7 @@ type EtcdMember interface {
 // confirmOutcome makes the outcome of a change pending until etcd's witnesses have stored it. That includes the 404 and 409
 // from which a repeated request learns that the first one has succeeded.
 func (a *API) confirmOutcome(request *http.Request, route route, startedAt time.Time, result any, err error) (any, error) {
-	isChange := request.Method != http.MethodGet && route.scope != admin.ScopePlayback && !strings.HasSuffix(route.pattern, "/defragment")
+	isChange := request.Method != http.MethodGet && !strings.HasSuffix(route.pattern, "/tokens") && !strings.HasSuffix(route.pattern, "/defragment")
 	refusal, isRefusal := errors.AsType[*admin.Error](err)
 	isRepetition := isRefusal && (refusal.StatusCode == http.StatusConflict && route.statusCode == http.StatusCreated && route.scope != admin.ScopeCues ||
 		refusal.StatusCode == http.StatusNotFound && request.Method == http.MethodDelete)

@@ -36,7 +36,7 @@ type operation struct {
 }
 
 type pathItem struct {
-	Get, Post, Patch, Delete *operation
+	Get, Post, Put, Patch, Delete *operation
 }
 
 type specification struct {
@@ -57,8 +57,7 @@ func TestOpenAPIMatchesTheHandlers(t *testing.T) {
 	operations := make(map[string]*operation)
 	for path, item := range document.Paths {
 		operations["GET "+path], operations["POST "+path], operations["DELETE "+path] = item.Get, item.Post, item.Delete
-		operations["PATCH "+path] = item.Patch
-		operations["PATCH "+path] = item.Patch
+		operations["PATCH "+path], operations["PUT "+path] = item.Patch, item.Put
 	}
 	maps.DeleteFunc(operations, func(_ string, operation *operation) bool { return operation == nil })
 

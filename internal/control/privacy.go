@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/origin"
 	"vaselka/internal/transport/wait"
@@ -13,10 +15,10 @@ import (
 // revocationMargin covers the time from an edge's check to its write, and clocks whose rates differ slightly.
 const revocationMargin = 100 * time.Millisecond
 
-// confirmPrivacy returns nil once no node serves the channel's media without a token, which etcd already requires. A node
+// confirmRestriction returns nil once every node follows the channel's access rules as etcd has them, or serves nothing. A node
 // needs an answer from etcd or from the writer that is at most token.RevocationBound old, so no list of nodes is involved.
 // The only error says that the change is pending.
-func (a *API) confirmPrivacy(ctx context.Context, channelName string) error {
+func (a *API) confirmRestriction(ctx context.Context, channelName string) error {
 	err := a.repeatUntilRecorded(ctx, channelName, func(ctx context.Context) (stateCondition, error) {
 		// An origin that has run through a recovery exits soon after the restore. The new etcd does not list it as a writer.
 		if err := a.Channels.WaitUntilSettled(ctx); err != nil {
@@ -43,4 +45,12 @@ func (a *API) confirmPrivacy(ctx context.Context, channelName string) error {
 		return newPendingError("the change is recorded, but an edge that is cut off from etcd may not have it: %v", err)
 	}
 	return nil
+}
+
+// confirmSuspension also waits for the end of the channel's broadcast. The only error says that the change is pending.
+func (a *API) confirmSuspension(ctx context.Context, channelName string) error {
+	var steps errgroup.Group
+	steps.Go(func() error { return a.confirmRevocation(ctx, channelName) })
+	steps.Go(func() error { return a.confirmRestriction(ctx, channelName) })
+	return steps.Wait()
 }

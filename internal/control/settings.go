@@ -34,6 +34,8 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 		assignIfSet(&settings.RetentionSeconds, patch.RetentionSeconds)
 		assignIfSet(&settings.ThinningSeconds, patch.ThinningSeconds)
 		assignIfSet(&settings.ThinnedRung, patch.ThinnedRung)
+		assignIfSet(&settings.IsSuspended, patch.IsSuspended)
+		assignIfSet(&settings.Labels, patch.Labels)
 		if err := settings.Validate(); err != nil {
 			return entry.Value, newError(http.StatusBadRequest, "%v", err)
 		}
@@ -42,8 +44,10 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 	if err != nil {
 		return admin.Channel{}, err
 	}
-	if makesPrivate && entry.Value.RequiresToken() {
-		err = a.confirmPrivacy(request.Context(), entry.Key)
+	if patch.IsSuspended != nil && *patch.IsSuspended {
+		err = a.confirmSuspension(request.Context(), entry.Key)
+	} else if makesPrivate && entry.Value.RequiresToken() {
+		err = a.confirmRestriction(request.Context(), entry.Key)
 	}
 	if err == nil && a.Archive != nil && (patch.RetentionSeconds != nil || patch.ThinningSeconds != nil || patch.ThinnedRung != nil) {
 		err = a.confirmRetention(request.Context(), entry)

@@ -57,7 +57,7 @@ func parseDateParameter(values url.Values, name string) (time.Time, error) {
 
 func (a *API) listUsage(request *http.Request, _ noBody) (list admin.UsageList, err error) {
 	values := request.URL.Query()
-	limit, err := parseLimit(values, maxListLimit, "channel", "start_date", "end_date", "period")
+	limit, err := parseLimit(values, maxListLimit, "channel", "label", "start_date", "end_date", "period")
 	if err != nil {
 		return list, err
 	}
@@ -65,7 +65,14 @@ func (a *API) listUsage(request *http.Request, _ noBody) (list admin.UsageList, 
 	if err != nil {
 		return list, err
 	}
+	isSelected, err := a.selectByLabels(request.Context(), values)
+	if err != nil {
+		return list, err
+	}
 	sumChannel := func(ctx context.Context, channelID uint64) ([]admin.ChannelUsage, error) {
+		if !isSelected(channelID) {
+			return []admin.ChannelUsage{}, nil
+		}
 		return a.sumUsage(ctx, channelID, query)
 	}
 	if values.Get("channel") == "" {
@@ -78,6 +85,20 @@ func (a *API) listUsage(request *http.Request, _ noBody) (list admin.UsageList, 
 		list.Usage, err = sumChannel(request.Context(), channel.Value.ID)
 	}
 	return list, err
+}
+
+// selectByLabels returns a filter of channel IDs. A deleted channel has no labels.
+func (a *API) selectByLabels(ctx context.Context, values url.Values) (isSelected func(channelID uint64) bool, err error) {
+	selectors, err := parseLabelParameters(values)
+	if err != nil || len(selectors) == 0 {
+		return func(uint64) bool { return true }, err
+	}
+	_ = waitUntilConfirmed(ctx, a.Channels.Table) // Without etcd, the cache decides.
+	selected := map[uint64]bool{}
+	for _, entry := range a.Channels.ListCached() {
+		selected[entry.Value.ID] = entry.Value.Settings.Labels.MatchesAll(selectors)
+	}
+	return func(channelID uint64) bool { return selected[channelID] }, nil
 }
 
 // sumUsage returns a row for each period in which the channel has broadcast, in ascending order.

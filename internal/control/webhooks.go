@@ -43,6 +43,8 @@ type WebhookConfig struct {
 	Etcd       *metadata.Client
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// Channels has the labels that events carry. It may be nil.
+	Channels *metadata.Channels
 	// Archive has the totals of ended broadcasts. It may be nil.
 	Archive *archive.Archive
 	// CheckEtcdSpace returns an error while etcd is nearly full.
@@ -57,6 +59,7 @@ type WebhookSender struct {
 	outcomeCount *prometheus.CounterVec
 	failureLog   rate.Sometimes
 	standbyDelay time.Duration
+	labels       labelIndex
 	// isDeclared reports that declareSender has succeeded.
 	isDeclared bool
 
@@ -91,6 +94,9 @@ func NewWebhookSender(config WebhookConfig) *WebhookSender {
 		queues:       map[string][]string{},
 	}
 	sender.batchKeys.OmitsValues = true
+	if config.Channels != nil {
+		config.Channels.Subscribe(sender.labels.applyChange)
+	}
 	// A series that first appears with the value 1 shows no increase.
 	for _, outcome := range []string{"delivered", "failed"} {
 		sender.outcomeCount.WithLabelValues(outcome)

@@ -84,6 +84,7 @@ func (s *WebhookSender) deliverBatch(ctx context.Context, key string, deliveredC
 	}
 	for events := entry.Value.listWebhooks(key); *deliveredCount < len(events) && s.batchKeys.Cached(key).Exists(); *deliveredCount++ {
 		event := events[*deliveredCount]
+		event.Labels = s.labels.findLabels(entry.Value.ChannelID)
 		s.addUsage(ctx, &event, entry.Value.ChannelID)
 		if err := s.postEvent(ctx, event); err != nil {
 			s.outcomeCount.WithLabelValues("failed").Inc()

@@ -29,6 +29,8 @@ var statusCodes = map[native.Reason]int{
 	native.ReasonInvalidInput:   http.StatusBadRequest,
 	native.ReasonTimedOut:       http.StatusGone,
 	native.ReasonEnded:          http.StatusGone,
+
+	native.ReasonChannelSuspended: http.StatusForbidden,
 }
 
 // serveHTTP serves any number of WHIP requests, or one request whose body is a live fragmented MP4 stream.

@@ -84,7 +84,7 @@ func (s *Server) checkCredentials(ctx context.Context, remote client, presented 
 	return nil
 }
 
-// watchStreamKey revokes a slot whose key is revoked or whose channel is deleted, until the slot is released. The channel's
+// watchStreamKey revokes a slot whose key is revoked or whose channel is deleted or suspended, until the slot is released. The channel's
 // writer cannot do that, because it knows only the connections that have a session.
 func (s *Server) watchStreamKey(slot *socketSlot, encoder credentials, accepted metadata.Entry[metadata.Channel]) {
 	for wasCached := false; ; {
@@ -99,6 +99,8 @@ func (s *Server) watchStreamKey(slot *socketSlot, encoder credentials, accepted 
 			slot.revoke(native.NewRefusal(native.ReasonUnknownChannel, "channel %q was deleted", encoder.channel))
 		case errors.Is(err, metadata.ErrWrongStreamKey), err == nil && !current.Value.AcceptsStreamKey(encoder.streamKey):
 			slot.revoke(native.NewRefusal(native.ReasonUnauthorized, "the stream key of channel %q was revoked", encoder.channel))
+		case errors.Is(err, metadata.ErrChannelSuspended), err == nil && current.Value.Settings.IsSuspended:
+			slot.revoke(origin.DescribeAuthenticationError(metadata.ErrChannelSuspended))
 		}
 		if !wait.Sleep(slot.ctx, wait.Align(keyCheckInterval)) {
 			return

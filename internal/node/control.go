@@ -88,6 +88,7 @@ func (r *controlRole) setUp(node *Node) error {
 		Archive: node.archive, TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(api.ReclaimCueIDs)
+	node.addTask(api.ReclaimRevocations)
 	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded)
 	// A revocation waits only for registered nodes, so the cache must have every earlier one.
 	node.onRegistered = func(ctx context.Context) error {
@@ -113,7 +114,7 @@ func (r *controlRole) setUpWebhooks(node *Node, api *control.API, etcdSpace *met
 		}
 	}
 	sender := control.NewWebhookSender(control.WebhookConfig{
-		URL: r.webhookURL, Secret: secret, SelfName: node.self.Name, Directory: node.directory, Archive: node.archive,
+		URL: r.webhookURL, Secret: secret, SelfName: node.self.Name, Directory: node.directory, Archive: node.archive, Channels: api.Channels,
 		Roster: api.Roster, States: api.States, Etcd: node.etcd, CheckEtcdSpace: etcdSpace.CheckSpace, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(sender.Run)

@@ -8,7 +8,7 @@ import (
 	"vaselka/internal/partlog"
 )
 
-// accessSource adds a channel's privacy to the results of its writer's barriers, so that it reaches every edge that serves
+// accessSource adds a channel's access rules to the results of its writer's barriers, so that they reach every edge that serves
 // the channel, whether or not that edge reaches etcd. See journal/access-fails-closed.md.
 type accessSource struct {
 	fanout.Source
@@ -21,8 +21,10 @@ func (s accessSource) Confirm(channels []string, reply func(channel string, conf
 	s.Source.Confirm(channels, func(channel string, confirmation partlog.Confirmation) {
 		if confirmation.ChannelID != 0 {
 			entry := s.findChannel(channel)
-			confirmation.IsDeleted = entry.Value.ID != confirmation.ChannelID
-			confirmation.RequiresToken = !confirmation.IsDeleted && entry.Value.RequiresToken()
+			if confirmation.IsDeleted = entry.Value.ID != confirmation.ChannelID; !confirmation.IsDeleted {
+				confirmation.RequiresToken, confirmation.IsTakenDown = entry.Value.RequiresToken(), entry.Value.Settings.IsSuspended
+				confirmation.RevocationID = entry.Value.RevocationID
+			}
 		}
 		reply(channel, confirmation)
 	})

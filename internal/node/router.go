@@ -61,6 +61,7 @@ func (r *routerRole) setUp(node *Node) error {
 		},
 		HasChannel: catalog.HasChannel, GetEndTime: watchEndTimes(broadcasts, catalog).getEndTime, SteeringTTL: r.steeringTTL,
 		RequiresToken: func(channel string) bool { return catalog.Cached(channel).Value.RequiresToken }, GetCatalogConfirmationTime: catalog.ConfirmationTime,
+		IsSuspended:     func(channel string) bool { return catalog.Cached(channel).Value.IsSuspended },
 		CachedChannelID: func(channel string) uint64 { return catalog.Cached(channel).Value.ID },
 		CachedLadder:    func(channel string) media.Ladder { return broadcasts.Cached(channel).Value.Ladder },
 		CachedStreamID: func(channel string) (media.StreamID, bool) {
@@ -97,7 +98,7 @@ func (n *Node) addCatalog(tokenKeys *token.Keys) metadata.Catalog {
 	catalog := metadata.NewCatalog(n.etcd)
 	n.addCache(catalog)
 	if tokenKeys != nil {
-		tokenKeys.IsPublic, tokenKeys.FindChannelID = catalog.IsPublic, catalog.FindID
+		tokenKeys.IsPublic, tokenKeys.FindChannelID, tokenKeys.IsViewerRevoked = catalog.IsPublic, catalog.FindID, catalog.IsViewerRevoked
 	}
 	return catalog
 }

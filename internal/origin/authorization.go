@@ -69,7 +69,7 @@ func (b *broadcast) confirmStreamKey() {
 	}
 }
 
-// checkAuthorization ends the broadcast if its channel has been deleted or its encoder's stream key revoked.
+// checkAuthorization ends the broadcast if its channel has been deleted or suspended, or its encoder's stream key revoked.
 func (b *broadcast) checkAuthorization() {
 	cause := b.findRevocation(b.streamKeyID)
 	if cause == nil || b.isKeyUnconfirmed && cause.Reason == native.ReasonUnauthorized {
@@ -88,6 +88,8 @@ func (b *broadcast) findRevocation(streamKeyID string) *native.Refusal {
 	switch entry := b.service.config.Channels.Cached(b.writer.Channel); {
 	case !entry.Exists() || entry.Value.ID != b.writer.ChannelID:
 		return native.NewRefusal(native.ReasonUnknownChannel, "channel %q was deleted", b.writer.Channel)
+	case entry.Value.Settings.IsSuspended:
+		return DescribeAuthenticationError(metadata.ErrChannelSuspended)
 	case streamKeyID != "" && !slices.ContainsFunc(entry.Value.StreamKeys, func(key metadata.StreamKey) bool { return key.ID() == streamKeyID }):
 		return native.NewRefusal(native.ReasonUnauthorized, "the stream key of channel %q was revoked", b.writer.Channel)
 	}

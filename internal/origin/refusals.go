@@ -19,6 +19,8 @@ func DescribeAuthenticationError(err error) *native.Refusal {
 		return native.NewRefusal(native.ReasonUnknownChannel, "%v", err)
 	case errors.Is(err, metadata.ErrWrongStreamKey):
 		return native.NewRefusal(native.ReasonUnauthorized, "%v", err)
+	case errors.Is(err, metadata.ErrChannelSuspended):
+		return native.NewRefusal(native.ReasonChannelSuspended, "%v", err)
 	}
 	return native.GetRefusal(err)
 }

@@ -41,6 +41,9 @@ type Confirmation struct {
 	// RequiresToken and IsDeleted are what the writer's cache of channels says of ChannelID. The privacy of a deleted
 	// channel is unknown.
 	RequiresToken, IsDeleted bool
+	// IsTakenDown and RevocationID are the channel's suspension by a moderator and the state of its revoked viewers, from that cache too.
+	IsTakenDown  bool
+	RevocationID uint64
 	// Writer is a node name, if Status is BarrierMoved. The tree also sets it with BarrierConfirmed, to tell an edge
 	// that the writer has room for a direct subscription.
 	Writer string
@@ -59,4 +62,6 @@ func (c *Confirmation) VisitFields(f *codec.Fields) {
 	f.Bool(9, &c.IsDeleted)
 	f.Bool(10, &c.IsSuspended)
 	f.Duration(11, &c.QueueDelay, time.Millisecond)
+	f.Bool(14, &c.IsTakenDown)
+	codec.Uint(f, 15, &c.RevocationID)
 }

@@ -11,6 +11,7 @@ const stateLabels: Record<State, string> = {
 const refusalTexts: Record<string, string> = {
   unauthorized: "The key in this link is not valid. Ask for a new link.",
   unknown_channel: "There is no such channel. Check the link.",
+  channel_suspended: "A moderator has suspended this channel. Viewers do not see you, and you cannot go live until that is lifted.",
   busy: "Another device is live on this channel. End the show there first.",
   unavailable: "This page sends nothing, but the end of the show is not confirmed. To end it, go live and end the show again.",
 };

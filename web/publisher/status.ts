@@ -32,7 +32,7 @@ export interface Status {
 }
 
 /** An attempt that fails for another reason may succeed later, or at another node. */
-const finalReasons = ["unauthorized", "unknown_channel", "invalid_input", "busy", "ended"];
+const finalReasons = ["unauthorized", "unknown_channel", "channel_suspended", "invalid_input", "busy", "ended"];
 
 /** An ingest node's refusal, whose text has the form "reason: message". */
 export class Refusal extends Error {

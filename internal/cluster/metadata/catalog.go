@@ -18,9 +18,13 @@ type CatalogEntry struct {
 	IsPublic bool   `json:"public,omitempty"`
 	// RequiresToken is Channel.RequiresToken. Without it and IsPublic, only a node that has playback keys asks for a token.
 	RequiresToken bool `json:"requires_token,omitempty"`
+	IsSuspended   bool `json:"suspended,omitempty"`
+	// RevocationID is Channel.RevocationID.
+	RevocationID uint64 `json:"revocation_id,string,omitempty"`
 }
 
-// Catalog has one entry per channel name. It changes in the same transaction as Channels.
+// Catalog has one entry per channel name. It changes in the same transaction as Channels. Its keys below
+// revokedViewersPrefix are RevokedViewers.
 type Catalog struct {
 	*Table[CatalogEntry]
 }
@@ -69,7 +73,9 @@ func (c Catalog) HasChannel(ctx context.Context, name string) (bool, error) {
 }
 
 func (c Channel) buildCatalogEntry() CatalogEntry {
-	return CatalogEntry{ID: c.ID, IsPublic: c.Settings.IsPublic, RequiresToken: c.RequiresToken()}
+	return CatalogEntry{
+		ID: c.ID, IsPublic: c.Settings.IsPublic, RequiresToken: c.RequiresToken(), IsSuspended: c.Settings.IsSuspended, RevocationID: c.RevocationID,
+	}
 }
 
 // Update is Table.Update, and also writes the channel's catalog entry.
@@ -100,7 +106,9 @@ func (c *Channels) repairCatalog(ctx context.Context) error {
 	}
 	unmatched := make(map[string]CatalogEntry, len(entries))
 	for _, entry := range entries {
-		unmatched[entry.Key] = entry.Value
+		if !strings.HasPrefix(entry.Key, revokedViewersPrefix) {
+			unmatched[entry.Key] = entry.Value
+		}
 	}
 	// Each write depends on the channel's revision. A later change has written the entry itself.
 	commit := func(name string, revision int64, write Clause) error {

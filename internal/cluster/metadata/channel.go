@@ -21,6 +21,8 @@ import (
 var (
 	ErrUnknownChannel = errors.New("unknown channel")
 	ErrWrongStreamKey = errors.New("wrong stream key")
+	// ErrChannelSuspended is returned only for a valid key.
+	ErrChannelSuspended = errors.New("a moderator has suspended the channel")
 )
 
 var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
@@ -34,6 +36,8 @@ type Channel struct {
 	Settings   ChannelSettings `json:"settings,omitzero"`
 	// EnforcesTokens is set by control nodes that have playback keys, and is never cleared.
 	EnforcesTokens bool `json:"enforces_tokens,omitempty"`
+	// RevocationID is random, and changes whenever a viewer is revoked. Two caches with the same one lack the same revocations.
+	RevocationID uint64 `json:"revocation_id,string,omitempty"`
 }
 
 // StreamKey is the stored form of a secret that authorizes an encoder.
@@ -195,12 +199,12 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 // Authenticate returns the named channel if secret is one of its stream keys. It accepts from the cache, so encoders
 // can connect while etcd is down, and reads etcd before it refuses, so a key works as soon as it has been issued.
 // The cache may predate a revocation, so a write that relies on the result must depend on its revision.
-// An error that wraps neither ErrUnknownChannel nor ErrWrongStreamKey is temporary.
+// An error that wraps none of ErrUnknownChannel, ErrWrongStreamKey and ErrChannelSuspended is temporary.
 func (c *Channels) Authenticate(ctx context.Context, name, secret string) (Entry[Channel], error) {
 	if err := media.ValidateChannelName(name); err != nil {
 		return Entry[Channel]{}, fmt.Errorf("%w: %w", ErrUnknownChannel, err)
 	}
-	if entry := c.Cached(name); entry.Value.AcceptsStreamKey(secret) {
+	if entry := c.Cached(name); entry.Value.AcceptsStreamKey(secret) && !entry.Value.Settings.IsSuspended {
 		return entry, nil
 	}
 	if !c.readLimiter.Allow() {
@@ -220,6 +224,8 @@ func (c *Channels) Authenticate(ctx context.Context, name, secret string) (Entry
 		return Entry[Channel]{}, fmt.Errorf("%w %q", ErrUnknownChannel, name)
 	case !entry.Value.AcceptsStreamKey(secret):
 		return Entry[Channel]{}, fmt.Errorf("%w for channel %q", ErrWrongStreamKey, name)
+	case entry.Value.Settings.IsSuspended:
+		return Entry[Channel]{}, ErrChannelSuspended
 	}
 	return entry, nil
 }

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"fmt"
 
 	"vaselka/internal/media"
@@ -18,6 +19,9 @@ type ChannelSettings struct {
 	SourceDelaySeconds float64 `json:"source_delay,omitempty"`
 	// IsPublic lets the channel play without a token in a cluster that has playback keys.
 	IsPublic bool `json:"public,omitempty"`
+	// IsSuspended takes the channel down: it accepts no host, and only moderators get its recordings.
+	IsSuspended bool   `json:"suspended,omitempty"`
+	Labels      Labels `json:"labels,omitempty"`
 	RecordingSettings
 }
 
@@ -26,7 +30,7 @@ func (s ChannelSettings) Validate() error {
 	if s.SourceDelaySeconds < 0 || s.SourceDelaySeconds > maxSourceDelaySeconds {
 		return fmt.Errorf("source_delay is %v, expected 0 to %d seconds", s.SourceDelaySeconds, maxSourceDelaySeconds)
 	}
-	if err := s.validate(); err != nil {
+	if err := cmp.Or(s.validate(), s.Labels.Validate()); err != nil {
 		return err
 	}
 	return media.ValidateRungTargets(s.Ladder)

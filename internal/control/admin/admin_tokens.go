@@ -16,7 +16,7 @@ const (
 	ScopeRead Scope = "read"
 	// ScopeCues lists, starts, updates and ends cues.
 	ScopeCues Scope = "cues"
-	// ScopePlayback issues playback tokens.
+	// ScopePlayback issues playback tokens, and revokes viewers.
 	ScopePlayback Scope = "playback"
 	// ScopeChannels creates, changes, ends and deletes channels, and manages their stream keys.
 	ScopeChannels Scope = "channels"

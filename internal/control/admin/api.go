@@ -39,7 +39,7 @@ type Channel struct {
 	UnstartedViewerCount int      `json:"unstarted_viewer_count"`
 	// Tree lists the nodes that carry the channel. Only the request for a single channel fills it.
 	Tree []TreeNode `json:"tree,omitempty"`
-	// IsPending reports that the channel has been made private, but that some node may still serve it without a token.
+	// IsPending reports that the channel has been made private or suspended, but that some node may not follow that yet.
 	IsPending bool `json:"pending,omitempty"`
 }
 
@@ -96,6 +96,9 @@ type ChannelQuery struct {
 	After  string
 	Limit  int
 	IsLive *bool
+	// Labels are selectors of the form KEY=VALUE or KEY, which must all match.
+	Labels      []string
+	IsSuspended *bool
 }
 
 // CreateChannelRequest is the body of POST /v1/channels.
@@ -104,7 +107,8 @@ type CreateChannelRequest struct {
 	// StreamKey is generated if it is empty.
 	StreamKey string `json:"stream_key,omitempty"`
 	// ArchivedID, unless it is 0, is that of an ArchivedChannel whose history and recording settings the new channel takes over.
-	ArchivedID uint64 `json:"archived_id,string,omitempty"`
+	ArchivedID uint64          `json:"archived_id,string,omitempty"`
+	Labels     metadata.Labels `json:"labels,omitempty"`
 }
 
 // StreamKey identifies one of a channel's stream keys.
@@ -137,6 +141,10 @@ type IssuedKey struct {
 type TokenRequest struct {
 	// LifetimeSeconds is 3,600 if it is 0.
 	LifetimeSeconds int `json:"lifetime_seconds,omitempty"`
+	// ViewerID names the viewer, who can then be revoked.
+	ViewerID string `json:"viewer_id,omitempty"`
+	// Scope is empty or "moderator".
+	Scope string `json:"scope,omitempty"`
 }
 
 // Token is a signed playback token.
@@ -177,7 +185,8 @@ type Backup struct {
 	// RevokedTokenNames keeps an older backup from bringing those tokens back after a recovery.
 	RevokedTokenNames []string `json:"revoked_admin_tokens,omitempty"`
 	// RevokedTokenHashes lists, by name, the tokens that a restore revokes if an older backup has created them.
-	RevokedTokenHashes map[string][]string `json:"revoked_admin_token_hashes,omitempty"`
+	RevokedTokenHashes map[string][]string      `json:"revoked_admin_token_hashes,omitempty"`
+	RevokedViewers     []metadata.RevokedViewer `json:"revoked_viewers,omitempty"`
 	// PathwayWeights has those that an operator has set.
 	PathwayWeights metadata.PathwayWeights `json:"pathway_weights,omitempty"`
 	// HistoryID identifies the etcd cluster. A recovery changes it.
@@ -202,6 +211,8 @@ type Event struct {
 	// BroadcastID is the same in all events of a broadcast.
 	BroadcastID string    `json:"broadcast_id"`
 	Time        time.Time `json:"time"`
+	// Labels are those that the channel has when the event is sent.
+	Labels metadata.Labels `json:"labels,omitempty"`
 	// Cue is set in the events of a cue.
 	Cue *Cue `json:"cue,omitempty"`
 	// SourceDelaySeconds is set in EventHostLate. It is the time from capture to the writer.

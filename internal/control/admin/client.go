@@ -57,12 +57,15 @@ func (c *Client) ListChannels(ctx context.Context) ([]Channel, error) {
 
 // QueryChannels returns a page of channels in name order.
 func (c *Client) QueryChannels(ctx context.Context, query ChannelQuery) (ChannelList, error) {
-	values := url.Values{"after": {query.After}}
+	values := url.Values{"after": {query.After}, "label": query.Labels}
 	if query.Limit != 0 {
 		values.Set("limit", strconv.Itoa(query.Limit))
 	}
 	if query.IsLive != nil {
 		values.Set("live", strconv.FormatBool(*query.IsLive))
+	}
+	if query.IsSuspended != nil {
+		values.Set("suspended", strconv.FormatBool(*query.IsSuspended))
 	}
 	return callAPI[ChannelList](ctx, c, http.MethodGet, "/v1/channels?"+values.Encode(), nil)
 }

@@ -100,7 +100,7 @@ func (c *Client) DeleteBroadcast(ctx context.Context, name, broadcastID string) 
 	return err
 }
 
-// ListUsage returns all pages. query may have start_date, end_date, period and channel.
+// ListUsage returns all pages. query may have start_date, end_date, period, channel and label.
 func (c *Client) ListUsage(ctx context.Context, query url.Values) (UsageList, error) {
 	all := UsageList{Usage: []ChannelUsage{}}
 	for {

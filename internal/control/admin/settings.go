@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
 )
 
@@ -18,6 +19,9 @@ type SettingsPatch struct {
 	RetentionSeconds   *int64              `json:"retention_seconds,omitempty"`
 	ThinningSeconds    *int64              `json:"thinning_seconds,omitempty"`
 	ThinnedRung        *string             `json:"thinned_rung,omitempty"`
+	IsSuspended        *bool               `json:"suspended,omitempty"`
+	// Labels replaces all labels.
+	Labels *metadata.Labels `json:"labels,omitempty"`
 }
 
 // UpdateSettings changes a channel's settings, and returns the channel.

@@ -14,7 +14,7 @@ import (
 
 // The catalog and the window reach an edge on separate paths, and either may be stale. A window is served only for the
 // channel that the catalog has under its name, and only while the request's grant holds. The window's barriers state
-// the channel's privacy too, and a token is needed if either source says so.
+// the channel's access rules too, and a restriction applies if either source has it.
 
 // deletionGracePeriod lets the viewers of a deleted channel see its end.
 const deletionGracePeriod = 1500 * time.Millisecond
@@ -26,6 +26,10 @@ type CatalogEntry struct {
 	Exists, IsPublic bool
 	// RequiresToken applies also to an edge without playback keys.
 	RequiresToken bool
+	// IsTakenDown reports that a moderator has suspended the channel.
+	IsTakenDown bool
+	// RevocationID changes whenever one of the channel's viewers is revoked.
+	RevocationID uint64
 	// ID is 0 if it is not known.
 	ID uint64
 	// AbsentAt is a recent time at which no channel had the name, or zero.
@@ -87,6 +91,8 @@ func isOtherChannel(id, otherID uint64) bool { return id != 0 && otherID != 0 &&
 // requestGrant is the access that a request had when it arrived.
 type requestGrant struct {
 	channelID uint64
+	// viewer is nil unless the token has a viewer_id.
+	viewer *namedViewer
 	// tokenExpiry is zero without a valid token.
 	tokenExpiry time.Time
 	// hasUnverifiableToken reports a token at an edge without playback keys.
@@ -115,8 +121,14 @@ func (l *waitList) checkGrant(granted requestGrant, current *snapshot, now time.
 	switch {
 	case granted.isShared && isOtherChannel(granted.channelID, current.ChannelID):
 		return unconfirmedResponse
+	case l.access.IsTakenDown || current.IsTakenDown && !isOtherChannel(l.access.ID, current.ChannelID):
+		return frontend.ChannelSuspendedResponse
+	case granted.viewer != nil && granted.viewer.isRevoked(l.shard.edge.tokenKeys, l.access.CatalogEntry):
+		return frontend.ViewerRevokedResponse
 	case !l.requiresToken(current):
 		return nil
+	case granted.viewer != nil && l.shard.edge.mayLackRevokedViewer(l.access.CatalogEntry, current, now):
+		return unconfirmedResponse
 	case granted.hasUnverifiableToken:
 		return frontend.NoPlaybackKeysResponse
 	case isOtherChannel(granted.channelID, cmp.Or(l.access.ID, current.ChannelID)):

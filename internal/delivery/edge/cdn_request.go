@@ -81,6 +81,21 @@ func (s *session) openSharedStream(stream httpserver.Stream, request *httpserver
 
 // authorizeRequest returns the access of a playback request, or an error response. shared may be nil.
 func (s *session) authorizeRequest(request *httpserver.Request, target frontend.Target, shared *sharedStream, entry CatalogEntry) (requestGrant, *httpserver.Response) {
+	granted, refusal := s.findGrant(request, target, shared, entry)
+	switch {
+	case refusal != nil:
+	case entry.IsTakenDown && !s.shard.edge.isCatalogRecent(request.LatestArrival):
+		refusal = frontend.StaleCatalogResponse // The suspension may have been lifted, which another edge would know.
+	case entry.IsTakenDown && (!target.IsReplay || shared != nil || !s.grant.isModerator):
+		refusal = frontend.ChannelSuspendedResponse
+	case granted.viewer != nil && granted.viewer.isRevoked(s.shard.edge.tokenKeys, entry):
+		refusal = frontend.ViewerRevokedResponse
+	}
+	return granted, refusal
+}
+
+// findGrant checks the credentials of a playback request.
+func (s *session) findGrant(request *httpserver.Request, target frontend.Target, shared *sharedStream, entry CatalogEntry) (requestGrant, *httpserver.Response) {
 	keys, now := s.shard.edge.tokenKeys, request.LatestArrival
 	switch {
 	case shared == nil:
@@ -109,7 +124,7 @@ func (s *session) authorizeRequest(request *httpserver.Request, target frontend.
 	if shared != nil {
 		return requestGrant{channelID: shared.prefix.ChannelID, isShared: true}, nil
 	}
-	return requestGrant{channelID: s.grant.channelID, tokenExpiry: s.grant.tokenExpiry, hasUnverifiableToken: keys == nil && target.Token != ""}, nil
+	return requestGrant{channelID: s.grant.channelID, viewer: s.grant.viewer, tokenExpiry: s.grant.tokenExpiry, hasUnverifiableToken: keys == nil && target.Token != ""}, nil
 }
 
 // countChargedLists returns the channels that count against maxChannelsPerConnection.

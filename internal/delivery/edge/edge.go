@@ -8,6 +8,7 @@ package edge
 import (
 	"cmp"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"math"
 	"slices"
@@ -87,6 +88,7 @@ type Edge struct {
 	httpserver.Server
 	isDraining atomic.Bool
 	tokenKeys  *token.Keys
+	leases     leaseTable
 	channels   *channelRegistry
 	admission  *admission.Controller
 	// startTime is the origin of the times that admission gets.
@@ -131,6 +133,7 @@ func newEdge(config Config, workerCount int) *Edge {
 	config.MaxChannelCount = cmp.Or(config.MaxChannelCount, math.MaxInt)
 	edge := &Edge{
 		tokenKeys: config.TokenKeys,
+		leases:    leaseTable{seed: maphash.MakeSeed()},
 		channels:  newChannelRegistry(&config),
 		admission: admission.NewController(admission.Config{
 			WorkerCount: workerCount, FixedLimit: config.MaxViewerCount, LinkBitrate: 1e6 * float64(config.MaxEgressMbps),

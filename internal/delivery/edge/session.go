@@ -44,6 +44,7 @@ type session struct {
 	meter               cmcd.Meter
 	// grant is the last token that was verified, so that a viewer's signature is checked once.
 	grant grant
+	lease connectionLease
 }
 
 type grant struct {
@@ -52,6 +53,8 @@ type grant struct {
 	// tokenExpiry is zero without a valid token, and otherwise equals expiry.
 	expiry, tokenExpiry time.Time
 	channelID           uint64
+	viewer              *namedViewer
+	isModerator         bool
 }
 
 // isRevokedBy reports that entry belongs to another channel than the grant, or has been made private.
@@ -93,6 +96,9 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	granted, response := s.authorizeRequest(request, target, shared, entry)
 	if response != nil {
 		return response
+	}
+	if granted.viewer != nil && !s.renewLease(granted.viewer.id, request.LatestArrival) {
+		return viewerBudgetResponse
 	}
 	if resourceName == authorizationName {
 		return s.describeAuthorization(entry, request.LatestArrival)
@@ -231,7 +237,10 @@ func (s *session) authorize(tokenText, channelName string, entry CatalogEntry, n
 	}
 	s.grant = grant{token: tokenText, channel: channelName, expiry: granted.Expiry, channelID: cmp.Or(granted.ChannelID, entry.ID)}
 	if granted.VerifiedToken != "" {
-		s.grant.tokenExpiry = granted.Expiry
+		s.grant.tokenExpiry, s.grant.isModerator = granted.Expiry, granted.IsModerator()
+	}
+	if granted.ViewerID != "" {
+		s.grant.viewer = &namedViewer{id: granted.ViewerID, channel: channelName}
 	}
 	return nil
 }
@@ -242,9 +251,10 @@ func (s *session) describeAuthorization(entry CatalogEntry, now time.Time) *http
 	if s.shard.edge.tokenKeys != nil {
 		lifetime = min(lifetime, s.grant.expiry.Sub(now))
 	}
+	cacheKey := s.shard.edge.formatCacheKey(entry, !s.grant.tokenExpiry.IsZero(), now) + s.formatViewerCacheKey(entry, now)
 	return httpserver.NewResponse(http.StatusNoContent, []httpserver.Field{
 		frontend.AllowOriginField, {Name: "Cache-Control", Value: fmt.Sprintf("max-age=%d", lifetime/time.Second)},
-		{Name: cacheKeyHeader, Value: s.shard.edge.formatCacheKey(entry, !s.grant.tokenExpiry.IsZero(), now)},
+		{Name: cacheKeyHeader, Value: cacheKey},
 	})
 }
 
@@ -252,6 +262,7 @@ func (s *session) describeAuthorization(entry CatalogEntry, now time.Time) *http
 func (s *session) Close() {
 	s.setViewedChannel(nil, anonymousViewer)
 	s.viewer.Close()
+	s.releaseLease()
 }
 
 // IsAdmitted implements httpserver.Session.

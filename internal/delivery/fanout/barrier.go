@@ -204,12 +204,16 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 	t.handlePassedBarrier(state, passedProbe{sender, confirmation.Writer, start, now, result.isCrossing})
 }
 
-// updateAccess applies what a barrier says of the channel's privacy. A writer that has only history may have been replaced,
+// updateAccess applies what a barrier says of the channel's access rules. A writer that has only history may have been replaced,
 // so it cannot lift a restriction.
 func (c *channel) updateAccess(confirmation partlog.Confirmation) (isChanged bool) {
 	requiresToken := confirmation.RequiresToken || confirmation.HasOnlyHistory && c.requiresToken
-	isChanged = requiresToken != c.requiresToken || confirmation.IsDeleted != c.isDeleted
-	c.requiresToken, c.isDeleted = requiresToken, confirmation.IsDeleted
+	isTakenDown := confirmation.IsTakenDown || confirmation.HasOnlyHistory && c.isTakenDown
+	isChanged = requiresToken != c.requiresToken || confirmation.IsDeleted != c.isDeleted || isTakenDown != c.isTakenDown
+	c.requiresToken, c.isDeleted, c.isTakenDown = requiresToken, confirmation.IsDeleted, isTakenDown
+	if !confirmation.HasOnlyHistory && confirmation.RevocationID != c.revocationID {
+		c.revocationID, isChanged = confirmation.RevocationID, true
+	}
 	return isChanged
 }
 

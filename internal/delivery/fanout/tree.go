@@ -71,8 +71,9 @@ type channel struct {
 	unlistedEnd media.Position
 	// id and firstSequence are from the newest barrier that passed. Earlier records belong to a deleted channel.
 	id, firstSequence uint64
-	// requiresToken and isDeleted are from that barrier too, and so are no older than confirmedAt.
-	requiresToken, isDeleted bool
+	// These are from that barrier too, and so are no older than confirmedAt.
+	requiresToken, isDeleted, isTakenDown bool
+	revocationID                          uint64
 	// resultStart is the start of the newest barrier that passed, and isBroadcasting whether it found the channel.
 	resultStart    time.Duration
 	isBroadcasting bool

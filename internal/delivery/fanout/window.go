@@ -22,8 +22,9 @@ type View struct {
 	IsAbsent bool
 	// IsUnlisted reports that Window ends a broadcast which has only media left, and no playlists.
 	IsUnlisted bool
-	// RequiresToken and IsDeleted are those of a partlog.Confirmation that is no older than ConfirmedAt.
-	RequiresToken, IsDeleted bool
+	// These are those of a partlog.Confirmation that is no older than ConfirmedAt.
+	RequiresToken, IsDeleted, IsTakenDown bool
+	RevocationID                          uint64
 	// IsSuspended reports that the channel's writer takes no frames because it lacks CPU time.
 	IsSuspended bool
 	// ShedRungs are the upper rungs that a far link on the path cannot carry in time. Their payloads arrive late, and only on request.

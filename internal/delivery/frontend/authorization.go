@@ -11,6 +11,18 @@ import (
 // NoPlaybackKeysResponse answers token.ErrNoKeys. It is a 503, so that the player tries its backup edge.
 var NoPlaybackKeysResponse = NewRetryLater(ReasonNoPlaybackKeys, token.ErrNoKeys.Error())
 
+// The values of ReasonHeader in a 403 that no fresh token of the same viewer would change.
+const (
+	ReasonChannelSuspended = "channel-suspended"
+	ReasonViewerRevoked    = "viewer-revoked"
+)
+
+// The responses for token.ErrChannelSuspended and token.ErrViewerRevoked.
+var (
+	ChannelSuspendedResponse = NewError(http.StatusForbidden, token.ErrChannelSuspended.Error(), httpserver.Field{Name: ReasonHeader, Value: ReasonChannelSuspended})
+	ViewerRevokedResponse    = NewError(http.StatusForbidden, token.ErrViewerRevoked.Error(), httpserver.Field{Name: ReasonHeader, Value: ReasonViewerRevoked})
+)
+
 // NewAuthorizationError returns the response for an error of token.Keys.Authorize or token.RefuseWithoutKeys.
 func NewAuthorizationError(err error) *httpserver.Response {
 	switch {
@@ -18,6 +30,10 @@ func NewAuthorizationError(err error) *httpserver.Response {
 		return NewRetryLater(ReasonUnconfirmed, err.Error())
 	case errors.Is(err, token.ErrNoKeys):
 		return NoPlaybackKeysResponse
+	case errors.Is(err, token.ErrChannelSuspended):
+		return ChannelSuspendedResponse
+	case errors.Is(err, token.ErrViewerRevoked):
+		return ViewerRevokedResponse
 	}
 	return NewError(http.StatusForbidden, err.Error())
 }

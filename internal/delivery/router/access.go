@@ -3,22 +3,49 @@ package router
 import (
 	"time"
 
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/delivery/token"
 )
 
 // authorize returns tokenText if it has been verified, and "" if the request may play the channel without it.
 func (r *Router) authorize(tokenText, channel string, now time.Time) (verifiedToken string, err error) {
+	return r.authorizeTarget(frontend.Target{Token: tokenText, Channel: channel}, now)
+}
+
+// authorizeTarget is authorize, and also gives a moderator the recordings of a suspended channel.
+func (r *Router) authorizeTarget(target frontend.Target, now time.Time) (verifiedToken string, err error) {
+	granted, err := r.findGrant(target.Token, target.Channel, now)
+	if err == nil && r.isSuspended(target.Channel) && (!target.IsReplay || !granted.IsModerator()) {
+		return "", token.ErrChannelSuspended
+	}
+	return granted.VerifiedToken, err
+}
+
+func (r *Router) isSuspended(channel string) bool {
+	return r.config.IsSuspended != nil && r.config.IsSuspended(channel)
+}
+
+// needsEdge reports access that depends on who the viewer is. A CDN's URLs are shared, so a CDN could not refuse this one viewer,
+// or serve only this one.
+func (r *Router) needsEdge(request *playlistRequest, isPrivate bool) bool {
+	if !isPrivate {
+		return r.isSuspended(request.Channel)
+	}
+	granted, err := r.config.TokenKeys.Verify(request.Token, request.Channel, time.Now())
+	return err != nil || granted.ViewerID != "" || r.isSuspended(request.Channel)
+}
+
+func (r *Router) findGrant(tokenText, channel string, now time.Time) (token.Grant, error) {
 	if keys := r.config.TokenKeys; keys != nil {
-		granted, err := keys.Authorize(tokenText, channel, now)
-		return granted.VerifiedToken, err
+		return keys.Authorize(tokenText, channel, now)
 	}
 	switch {
 	case r.config.GetCatalogConfirmationTime().IsZero():
-		return "", token.ErrAccessUnknown
+		return token.Grant{}, token.ErrAccessUnknown
 	case r.config.RequiresToken(channel):
-		return "", token.RefuseWithoutKeys(tokenText)
+		return token.Grant{}, token.RefuseWithoutKeys(tokenText)
 	}
-	return "", nil
+	return token.Grant{}, nil
 }
 
 // isCatalogRecent reports that the catalog has every change of access that has been confirmed to an operator.

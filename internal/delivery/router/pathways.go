@@ -117,6 +117,9 @@ func (r *Router) listChoices(request *playlistRequest) []cdn.Choice {
 		return choices
 	}
 	isPrivate := r.isPrivate(request)
+	if r.needsEdge(request, isPrivate) {
+		return choices
+	}
 	for index := range r.config.CDNs {
 		pathway := &r.config.CDNs[index]
 		// Browsers block cleartext media on a TLS page.

@@ -56,7 +56,7 @@ func (r *Router) routeReplay(request *httpserver.Request, route ReplayRouter) *h
 	}
 	// The ID is read on both sides of the authorization, which therefore applies to that channel and to no other of its name.
 	channelID := r.config.CachedChannelID(target.Channel)
-	verifiedToken, err := r.authorize(target.Token, target.Channel, request.LatestArrival)
+	verifiedToken, err := r.authorizeTarget(target, request.LatestArrival)
 	switch {
 	case err != nil:
 		return frontend.NewAuthorizationError(err)

@@ -48,6 +48,8 @@ type Config struct {
 	CachedChannelID func(channel string) uint64
 	// RequiresToken reports whether the cached catalog requires a token for a channel, also at a router without TokenKeys.
 	RequiresToken func(channel string) bool
+	// IsSuspended reports whether the cached catalog has a channel as taken down. It may be nil.
+	IsSuspended func(channel string) bool
 	// GetCatalogConfirmationTime returns a time before which the cached catalog has every change, or zero before it is loaded.
 	GetCatalogConfirmationTime func() time.Time
 	// FindLadder returns a channel's rungs, or none if it is proven to have no playlist. An error is temporary.

@@ -89,7 +89,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	}
 	if target.Resource == thumbnailName {
 		// A playlist only leads to edges, which check the access again. A thumbnail is the channel's content.
-		if target.Token == "" && !s.router.isCatalogRecent(request.LatestArrival) {
+		if !s.router.isCatalogRecent(request.LatestArrival) {
 			return frontend.NewAuthorizationError(token.ErrAccessUnknown)
 		}
 		return s.router.findThumbnail(target.Channel)

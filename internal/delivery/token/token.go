@@ -1,7 +1,7 @@
 // Package token signs and verifies playback tokens.
 //
 // A token is a JSON Web Token, signed with HS256, whose "sub" is a channel name, whose "exp" is required, and whose
-// "vaselka_channel" is the channel's ID. It travels as the path prefix /t/{token}. Relative URIs inherit a path prefix,
+// "vaselka_channel" is the channel's ID. "viewer_id" and "scope" are optional. It travels as the path prefix /t/{token}. Relative URIs inherit a path prefix,
 // so every player passes it on, while playlists stay identical for all viewers.
 package token
 
@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"vaselka/internal/media"
 )
 
 const (
@@ -21,6 +23,10 @@ const (
 	// RevocationBound is the greatest age of the answer, from etcd or a channel's writer, on which a node serves media. So
 	// long after both have a deletion or a change to private, every node follows it or serves nothing.
 	RevocationBound = 2 * time.Second
+	// MaxLifetime bounds the remaining lifetime of a token that names a viewer, so that a revocation can be forgotten.
+	MaxLifetime = 30 * 24 * time.Hour
+	// ClockTolerance is by how much the clocks of a token's issuer and of two nodes may differ.
+	ClockTolerance = time.Hour
 	// publicGrantLifetime bounds the time for which a channel still plays without a token after it is made private.
 	publicGrantLifetime = time.Second
 	// historyPrefixLength keeps URLs short, and leaves 40 random bits.
@@ -35,6 +41,12 @@ var ErrAccessUnknown = errors.New("this node does not know yet whether the chann
 
 // ErrNoKeys is a fault of the node and not of the token, which another node may accept.
 var ErrNoKeys = errors.New("the channel needs a playback token, which this node cannot verify, because it has no --playback-key-file")
+
+// These refusals apply to public channels too.
+var (
+	ErrViewerRevoked    = errors.New("this viewer's access to the channel has been revoked")
+	ErrChannelSuspended = errors.New("a moderator has suspended the channel")
+)
 
 // RefuseWithoutKeys returns the error of a node without Keys for a channel that requires a token.
 func RefuseWithoutKeys(token string) error {
@@ -51,7 +63,9 @@ type Keys struct {
 	// FindChannelID, if set, returns the cached ID of a channel, or 0, and whether the cache is current and has reached
 	// minRevision of the etcd with historyID. It must not block.
 	FindChannelID func(channel, historyID string, minRevision int64) (id uint64, isCurrent bool)
-	set           jwt.VerificationKeySet
+	// IsViewerRevoked, if set, reports whether the cache has a viewer's revocation. It must not block.
+	IsViewerRevoked func(channel, viewerID string) bool
+	set             jwt.VerificationKeySet
 }
 
 // ParseKeys reads one key per line. It ignores empty lines, and white space around a key.
@@ -91,7 +105,9 @@ type playbackClaims struct {
 	// Revision is one of etcd at which that channel existed, or 0. A cache from before it cannot know the channel.
 	Revision int64 `json:"vaselka_revision,omitempty"`
 	// HistoryID is a prefix of the ID of the etcd cluster that Revision belongs to.
-	HistoryID string `json:"vaselka_history,omitempty"`
+	HistoryID string    `json:"vaselka_history,omitempty"`
+	ViewerID  textClaim `json:"viewer_id,omitempty"`
+	Scope     textClaim `json:"scope,omitempty"`
 }
 
 // Grant is the access that a request has.
@@ -101,6 +117,7 @@ type Grant struct {
 	Expiry        time.Time
 	// ChannelID is the only channel that the token plays, or 0.
 	ChannelID uint64
+	Holder
 }
 
 // Sign returns a token that plays any channel of the given name until expiry.
@@ -110,16 +127,21 @@ func (k *Keys) Sign(channel string, expiry time.Time) (string, error) {
 
 // SignForChannelID is Sign for only the channel with the given ID, which existed at revision of historyID.
 func (k *Keys) SignForChannelID(channel string, channelID uint64, historyID string, revision int64, expiry time.Time) (string, error) {
+	return k.SignForHolder(Holder{}, channel, channelID, historyID, revision, expiry)
+}
+
+// SignForHolder is SignForChannelID with the claims of holder.
+func (k *Keys) SignForHolder(holder Holder, channel string, channelID uint64, historyID string, revision int64, expiry time.Time) (string, error) {
 	historyID = historyID[:min(len(historyID), historyPrefixLength)]
-	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(expiry)}, channelID, revision, historyID}
+	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(expiry)}, channelID, revision, historyID, textClaim(holder.ViewerID), textClaim(holder.Scope)}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(k.set.Keys[0])
 }
 
-// Authorize is Verify, but also allows any request for a public channel.
+// Authorize is Verify, but also allows a request for a public channel, unless its viewer is revoked.
 func (k *Keys) Authorize(token, channel string, now time.Time) (Grant, error) {
 	granted, err := k.Verify(token, channel, now)
-	if err == nil {
-		return granted, nil
+	if err == nil || errors.Is(err, ErrViewerRevoked) {
+		return granted, err
 	}
 	if k.IsPublic != nil {
 		switch isPublic, isKnown := k.IsPublic(channel); {
@@ -161,7 +183,26 @@ func (k *Keys) Verify(token, channel string, now time.Time) (Grant, error) {
 			return Grant{}, ErrAccessUnknown
 		}
 	}
-	return Grant{token, claims.ExpiresAt.Time, claims.ChannelID}, nil
+	if claims.ViewerID != "" {
+		if err := k.verifyViewer(&claims, now); err != nil {
+			return Grant{}, err
+		}
+	}
+	return Grant{token, claims.ExpiresAt.Time, claims.ChannelID, Holder{string(claims.ViewerID), string(claims.Scope)}}, nil
+}
+
+// verifyViewer refuses a viewer who is revoked, or whom no revocation could name or outlast.
+func (k *Keys) verifyViewer(claims *playbackClaims, now time.Time) error {
+	if err := media.ValidateViewerID(string(claims.ViewerID)); err != nil {
+		return fmt.Errorf("playback token is invalid: %w", err)
+	}
+	if claims.ExpiresAt.Sub(now) > MaxLifetime+ClockTolerance {
+		return fmt.Errorf("playback token has a viewer_id and exp %d, expected at most 30 days from now", claims.ExpiresAt.Unix())
+	}
+	if k.IsViewerRevoked != nil && k.IsViewerRevoked(claims.Subject, string(claims.ViewerID)) {
+		return ErrViewerRevoked
+	}
+	return nil
 }
 
 // FormatPathPrefix returns what precedes "/live/" in a path that carries token.

@@ -26,6 +26,8 @@ const (
 	// ReasonTimedOut means that the broadcast ended only because the session was absent. An encoder that is still
 	// capturing may start a new session.
 	ReasonTimedOut Reason = "timed_out"
+	// ReasonChannelSuspended means that a moderator has taken the channel down.
+	ReasonChannelSuspended Reason = "channel_suspended"
 )
 
 // Refusal is the error with which an origin refuses or stops a session.
