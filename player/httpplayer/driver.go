@@ -76,9 +76,10 @@ func (d *driver) Send(request player.Request) {
 	opened := d.connections[request.Connection]
 	ctx, cancel := context.WithCancel(opened.ctx)
 	d.cancels[request.ID] = cancel
+	url := request.Source.Server + d.access.applyToken(string(request.AppendPath(nil)), request.Source.Directory)
 	d.tasks.Go(func() {
 		defer cancel()
-		if err := d.download(ctx, opened.client, request); err != nil {
+		if err := d.download(ctx, opened.client, request, url); err != nil {
 			d.report(ctx, func(now time.Duration) {
 				d.reportError(fmt.Errorf("request to %s: %w", request.Source.Server, err))
 				d.player.HandleFailure(now, request.ID)

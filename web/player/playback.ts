@@ -35,6 +35,8 @@ export interface Playback {
 /** The Player's side, which reports to the servers and reads the show's state from their refusals. */
 export interface PlaybackObserver {
   fetchPlaylist(url: string, signal: AbortSignal, isPrefetch?: boolean, sendRequest?: Fetch): Promise<Response>;
+  /** Returns url with the newest playback token. fetchPlaylist does that itself. */
+  applyToken(url: string): string;
   /** Reports that an edge has delivered media bytes of the channel that is playing. */
   handleDelivery(): void;
 }

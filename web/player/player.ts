@@ -26,6 +26,8 @@ const refusalBackoffFactor = 1.1;
 const maxRestartDelayMs = 20000;
 /** A shorter wait, such as a seek, is not shown as buffering. */
 const minStallMs = 200;
+/** It matches the last /live/{channel}/ or /replay/{channel}/ of a path, with the token before it. */
+const channelPathPattern = /(?:\/t\/[^/]+)?((?:\/long-hold)?\/(?:live|replay)\/([^/?]+)\/)(?![^?]*\/(?:live|replay)\/)/;
 
 function resolveURL(reference: string): string {
   const url = new URL(reference, location.href);
@@ -51,6 +53,8 @@ export abstract class PlayerBase extends EventTarget {
   #offerDates = new Map<string, number>();
   #url = "";
   #nextURL = "";
+  /** The path prefix with the token that setToken has given the current channel, or "". */
+  #tokenPrefix = "";
   #state: State = "connecting";
   /** The state to report while there is no picture. */
   #idleState: State = "connecting";
@@ -81,7 +85,9 @@ export abstract class PlayerBase extends EventTarget {
   constructor(video: HTMLVideoElement, options: PlayerOptions = {}) {
     super();
     const { signal } = this.#lifetime;
-    const observer: PlaybackObserver = { fetchPlaylist: this.#fetchPlaylist, handleDelivery: () => (this.#deliveryTime = performance.now()) };
+    const observer: PlaybackObserver = {
+      fetchPlaylist: this.#fetchPlaylist, applyToken: this.#applyToken, handleDelivery: () => (this.#deliveryTime = performance.now()),
+    };
     this.#video = video;
     this.#playback = this.#livePlayback = MediaSourceClass ? new SourcePlayback(video, observer, signal) : new NativePlayback(video, observer);
     this.#activity = new Activity(video, this.#updateActivity, signal);
@@ -95,7 +101,7 @@ export abstract class PlayerBase extends EventTarget {
 
   /** Plays the multivariant playlist at url, in place of the current channel. */
   load(url: string): void {
-    [this.#url, this.#nextURL, this.#refusalCount] = [resolveURL(url), "", 0];
+    [this.#url, this.#nextURL, this.#tokenPrefix, this.#refusalCount] = [resolveURL(url), "", "", 0];
     this.#pendingSeek.abort();
     this.#clearPicture("connecting");
     this.#selectPlayback(this.#livePlayback);
@@ -144,6 +150,16 @@ export abstract class PlayerBase extends EventTarget {
   /** Describes the recording that seek would play. The promise rejects if there is none. */
   async getRecording(broadcastID?: string): Promise<RecordingSummary> {
     return (await this.#loadReplay()).describeRecording(this.#describeRecordingSource(broadcastID), this.#lifetime.signal);
+  }
+
+  /** Replaces the playback token of the current channel, live and in a replay. Playback continues, or resumes if it was refused. */
+  setToken(token: string): void {
+    if (!/^[\w.-]+$/.test(token ?? "")) throw new TypeError("token is not a JSON Web Token");
+    this.#tokenPrefix = `/t/${token}`;
+    this.#url = this.#applyToken(this.#url);
+    // A browser's own HLS client keeps the URLs that it has.
+    if (!MediaSourceClass || !this.#isRunning) this.#stopSession();
+    if (!this.#lifetime.signal.aborted) this.#updateActivity();
   }
 
   /** Limits the bitrate from the next segment on. 0 removes the limit. */
@@ -196,7 +212,7 @@ export abstract class PlayerBase extends EventTarget {
   }
 
   #describeRecordingSource(broadcastID = this.#isReplay() ? this.#replay!.recording.broadcastID : undefined): RecordingSource {
-    return { liveURL: this.#url, broadcastID, server: this.#playback.getStatus().server };
+    return { liveURL: this.#url, applyToken: this.#applyToken, broadcastID, server: this.#playback.getStatus().server };
   }
 
   async #loadReplay(): Promise<Replay> {
@@ -219,13 +235,19 @@ export abstract class PlayerBase extends EventTarget {
     return this.#isRunning && performance.now() > this.#deliveryTime + deadlineMs && !this.#playback.getStatus().isPlaylistCurrent;
   }
 
+  /** Gives the newest token to a URL of the current channel. A CDN's URL has a signature instead, which a router renews when it is refused. */
+  #applyToken = (url: string): string => this.#tokenPrefix && url.replace(channelPathPattern, (path, channelPath, name) =>
+    (this.#url.includes(`/live/${name}/index.m3u8`) && !/\/cdn\/(private|\d+)\//.test(url) ? this.#tokenPrefix + channelPath : path)) || url;
+
   /** A prefetch is no viewing: it has no report, and its refusal changes no state. */
   #fetchPlaylist = async (url: string, signal: AbortSignal, isPrefetch = false, sendRequest?: Fetch): Promise<Response> => {
+    url = this.#applyToken(url);
     const isRouter = url.split("?")[0] === this.#url.split("?")[0];
     const response = await this.#reporter.fetchPlaylist(url, signal, isPrefetch, isRouter, sendRequest);
     if (response.status === 200 && !isPrefetch) this.#hasBroadcast = true;
     if (!isPrefetch && !signal.aborted) this.#followStream(new URL(url).searchParams.get("stream"));
-    if (isPrefetch || isCDNPath(url) || !(response.status === 403 || (response.status === 404 && isRouter))) return response;
+    // The refusal of a token that has been replaced meanwhile is one failed request.
+    if (isPrefetch || isCDNPath(url) || url !== this.#applyToken(url) || !(response.status === 403 || (response.status === 404 && isRouter))) return response;
     const message = (await response.text()).trim();
     signal.throwIfAborted();
     if (response.status === 403 || response.headers.get("Vaselka-Reason") === "no-such-channel") {

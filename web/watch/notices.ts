@@ -25,6 +25,8 @@ const descriptions: Record<State, Description> = {
 export function describeStatus(status: Pick<Status, "state" | "isReconnecting" | "sourceDelaySeconds" | "latencySeconds" | "errorMessage">): Description {
   const { state, sourceDelaySeconds, latencySeconds = sourceDelaySeconds, errorMessage } = status;
   if (status.isReconnecting) return { label: "Reconnecting", notice: "There is no connection to the show. Trying again." };
+  if (state === "refused" && errorMessage.includes("suspended the")) return { label: "Suspended", notice: "A moderator has suspended this channel." };
+  if (state === "refused" && errorMessage.includes("been revoked")) return { label: "Removed", notice: "You have been removed from this channel." };
   if (state === "refused" && errorMessage.includes("is expired")) return { label: "Expired", notice: "This link has expired. Ask for a new one." };
   if (state === "failed") return { ...descriptions.failed, notice: `${descriptions.failed.notice} (${errorMessage})` };
   if ((state === "live" || state === "buffering") && 1000 * sourceDelaySeconds > deadlineMs) {

@@ -45,6 +45,8 @@ export interface SegmentWindow {
 export interface RecordingSource {
   /** The channel's /live/{channel}/index.m3u8. */
   liveURL: string;
+  /** Returns a URL with the newest playback token. */
+  applyToken(url: string): string;
   /** The default is the newest. */
   broadcastID?: string;
   /** The origin of an edge that the browser is connected to, or "". A router prefers it, which saves a handshake. */
@@ -105,19 +107,20 @@ export class Recording {
   #directories: string[] = [];
   /** It is "" once the router has been asked for it. */
   #preferredServer: string;
+  #applyToken: RecordingSource["applyToken"];
 
-  constructor({ liveURL, broadcastID = "latest", server }: RecordingSource) {
-    [this.liveURL, this.broadcastID, this.#preferredServer] = [liveURL, broadcastID, server];
+  constructor({ liveURL, applyToken, broadcastID = "latest", server }: RecordingSource) {
+    [this.liveURL, this.broadcastID, this.#preferredServer, this.#applyToken] = [liveURL, broadcastID, server, applyToken];
   }
 
   /** index.m3u8 on a router. */
   get playlistURL(): string {
-    return this.liveURL.replace(/\/live\/([^/?]+)\/index\.m3u8/, (_, channel) => `/replay/${channel}/${encodeURIComponent(this.broadcastID)}/index.m3u8`);
+    return this.#applyToken(this.liveURL).replace(/\/live\/([^/?]+)\/index\.m3u8/, (_, channel) => `/replay/${channel}/${encodeURIComponent(this.broadcastID)}/index.m3u8`);
   }
 
   /** It is "" until the router has answered. */
   get directory(): string {
-    return this.#directories[0] ?? "";
+    return this.#applyToken(this.#directories[0] ?? "");
   }
 
   /** Asks the router for the edges. */
