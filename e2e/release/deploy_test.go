@@ -5,6 +5,7 @@ package release
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -37,6 +38,9 @@ func TestFirstBroadcastFromAReleaseArchive(t *testing.T) {
 	runChannel := func(arguments ...string) string {
 		return strings.TrimSpace(harness.RunProgram(t, released, append([]string{"channel", "--data-dir", dataDirectory}, arguments...)...))
 	}
+	readme := harness.ReadTextFile(t, filepath.Join(directory, name, "README.md"))
+	example := regexp.MustCompile(`(?m)^\./vaselka channel .*`).FindString(readme)
+	assert.Contains(t, harness.RunProgram(t, "sh", "-c", `cd "$0" && `+example+` --data-dir "$1"`, filepath.Dir(released), dataDirectory), "Kettle")
 	key := runChannel("create", "shop")
 	// The host connects to the writer of a synthetic channel, so that one kill hits both.
 	synthetic, err := cluster.Admin.Channel(t.Context(), "demo-1")

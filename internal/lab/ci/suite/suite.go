@@ -70,7 +70,7 @@ func (c Config) ListGate() (Suite, error) {
 			// The linter's cache has absolute paths, so one that another checkout has filled can report that checkout's excluded findings.
 			c.newScriptJob("lint/golangci-lint", 4, `GOLANGCI_LINT_CACHE="$1"/lint-cache "$1"/golangci-lint run`, c.BinaryDirectory),
 			c.newScriptJob("lint/shellcheck", 1, "git grep -lzE '^#!/usr/bin/env bash' | xargs -0 shellcheck"),
-			c.newScriptJob("web", 2, "cd web && npm run check && npm test && npm pack --dry-run ./player ./publisher"),
+			c.newScriptJob("web", 2, "cd web && npm run check && npm test && cd .. && .ci/check-packages"),
 			// The README's command, without the race detector.
 			c.newGoTestJob("unit/all", 8, fixedSeed, "./..."),
 			// The event loop's poller for systems without epoll, and TLS for processors without VAES.
@@ -108,6 +108,7 @@ func (c Config) ListExtended() (Suite, error) {
 	suite := Suite{
 		Preparations: append(c.listCommonPreparations(),
 			c.newScriptJob("prepare/programs", 0, ".ci/install programs && .ci/install browsers"),
+			c.newScriptJob("prepare/kubernetes", 0, ".ci/install kubernetes"),
 			c.newScriptJob("prepare/ffmpeg", 0, `.ci/install ffmpeg "$1"`, ffmpegDirectory),
 		),
 		// Each run of the simulation has one goroutine, and the race detector slows it tenfold. The gate runs it in unit/all.
