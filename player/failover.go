@@ -10,6 +10,10 @@ const (
 	routerAttemptPeriod = 4
 	// primaryRotation is the index in a rotation of the attempt on the current edge.
 	primaryRotation = 2
+	// nearEdgeCount is the primary and the backup. A further edge is in another region, and is attempted after remoteDelay plus
+	// the round trips of a handshake, unless one of the two has answered.
+	nearEdgeCount = 2
+	remoteDelay   = 300 * time.Millisecond
 	// staleTimeout is the time without a new part after which an edge that still answers is raced against another.
 	// Gap segments arrive once a second, so gapStaleTimeout applies while the channel has no media.
 	staleTimeout    = 900 * time.Millisecond
@@ -120,8 +124,8 @@ func (s *session) maintainConnections(now time.Duration) {
 	s.wakeAt(s.failover.nextAttemptTime)
 }
 
-// startAttempt connects to the next server in the order backup, primary, backup, router. A new handshake finds the
-// end of an outage within one interval, whereas the old connection's retransmission timer has doubled many times.
+// startAttempt connects to the next server in the order backup, primary, backup, router; or backup, remote edge, primary, router.
+// A new handshake finds the end of an outage within one interval, whereas the old connection's retransmission timer has doubled many times.
 // Until the current edge is known to have failed, each attempt on the backup races one on the current edge.
 func (s *session) startAttempt(now time.Duration) {
 	s.failover.attemptCount++
@@ -130,26 +134,52 @@ func (s *session) startAttempt(now time.Duration) {
 	if s.isStale(now) || s.failover.contactCount >= routerAttemptPeriod {
 		s.recordEdgeFailure()
 	}
-	if s.failover.rotation > 1 && s.isStale(now) {
-		s.failover.rotation = 0 // The backup is no better than the primary, which still answers.
+	lastOtherRotation, routerSubstitute := 1, primaryRotation
+	if s.hasRemoteEdge() {
+		if routerSubstitute = 1; !s.failover.isSourceLate {
+			lastOtherRotation = nearEdgeCount
+		}
+	}
+	if s.failover.rotation > lastOtherRotation && s.isStale(now) {
+		s.failover.rotation = 0 // The other edges are no better than the primary, which still answers.
 	}
 	if s.failover.isEdgeUnreached && now < s.failover.routerRetryTime {
-		s.failover.unreachedCount, s.failover.rotation = 0, cmp.Or(s.failover.rotation, primaryRotation)
+		s.failover.unreachedCount, s.failover.rotation = 0, cmp.Or(s.failover.rotation, routerSubstitute)
 	}
-	edgeIndex := routerIndex
-	if s.multivariant != nil && s.failover.rotation != 0 {
-		edgeIndex = (s.failover.firstEdgeIndex + s.failover.rotation) % len(s.multivariant.Rungs[0].Sources)
-	}
+	edgeIndex := s.selectAttemptedEdge()
 	if s.failover.attemptCount == 1 && s.reuseConnection(now, edgeIndex) {
 		return
 	}
-	if s.isDelayedBackup(edgeIndex) && !s.isDuplicate(now, s.failover.firstEdgeIndex) {
+	if s.isDelayedBackup(edgeIndex) && edgeIndex < nearEdgeCount && !s.isDuplicate(now, s.failover.firstEdgeIndex) {
 		s.connect(now, s.failover.firstEdgeIndex)
 	}
 	if s.isDuplicate(now, edgeIndex) {
 		s.scheduleAttempt(now, s.strategy.AttemptInterval)
 	} else {
 		s.connect(now, edgeIndex)
+	}
+	if s.hasRemoteEdge() && s.failover.attemptCount == 1 && !s.isStale(now) {
+		s.failover.nextAttemptTime = min(s.failover.nextAttemptTime, now+remoteDelay+handshakeRoundTripCount*s.roundTrip.minimum)
+	}
+}
+
+func (s *session) hasRemoteEdge() bool {
+	return s.multivariant != nil && len(s.multivariant.Rungs[0].Sources) > nearEdgeCount
+}
+
+// selectAttemptedEdge returns the index of the server whose turn it is in the rotation.
+func (s *session) selectAttemptedEdge() int {
+	switch rotation, first := s.failover.rotation, s.failover.firstEdgeIndex; {
+	case s.multivariant == nil || rotation == 0:
+		return routerIndex
+	case !s.hasRemoteEdge():
+		return (first + rotation) % len(s.multivariant.Rungs[0].Sources)
+	case rotation > nearEdgeCount:
+		return first
+	case rotation <= first:
+		return rotation - 1
+	default:
+		return rotation
 	}
 }
 
@@ -212,6 +242,7 @@ func (s *session) recordContact(now time.Duration, slot *connection) {
 	if slot.isReached {
 		return
 	}
+	isOnlyRemoteReached := s.isDelayedBackup(slot.edgeIndex) && slot.edgeIndex >= nearEdgeCount && s.failover.unreachedCount > 1
 	slot.isReached, s.failover.unreachedCount = true, 0
 	if slot.edgeIndex == routerIndex {
 		s.failover.routerRetryTime = now + minBackoff<<min(s.failover.routerContactCount, maxRouterDoublingCount)
@@ -225,7 +256,11 @@ func (s *session) recordContact(now time.Duration, slot *connection) {
 			s.retryBudget.spend()
 		}
 	}
-	s.scheduleAttempt(now, s.strategy.SilenceTimeout+s.roundTrip.minimum)
+	if isOnlyRemoteReached {
+		s.scheduleAttempt(now, 0) // The viewer's link may just have returned, so the current edge gets another attempt first.
+	} else {
+		s.scheduleAttempt(now, s.strategy.SilenceTimeout+s.roundTrip.minimum)
+	}
 }
 
 // isOffline reports that a whole rotation of attempts has reached no server.

@@ -70,7 +70,7 @@ func (s *session) reviewEdge(now time.Duration) {
 // leaveEdge schedules a move to the next edge, or brings forward one that is scheduled.
 func (s *session) leaveEdge(startTime time.Duration, needsLead bool) {
 	activeIndex := s.findActive().edgeIndex
-	nextIndex := (activeIndex + 1) % len(s.multivariant.Rungs[0].Sources)
+	nextIndex := (activeIndex + 1) % min(len(s.multivariant.Rungs[0].Sources), nearEdgeCount)
 	if s.migration.needsLead = needsLead; nextIndex != activeIndex && s.findConnection(s.migration.connection) == nil {
 		s.migration = migration{preferredIndex: nextIndex, startTime: startTime, needsLead: needsLead}
 	}
@@ -124,6 +124,9 @@ func (s *session) maintainMigration(now time.Duration) {
 		s.connect(now, s.migration.preferredIndex)
 		s.migration.connection = s.lastConnectionID
 		s.migration.attemptCount++
+		if s.failover.firstEdgeIndex >= nearEdgeCount && s.migration.preferredIndex != routerIndex {
+			s.migration.preferredIndex = (s.migration.preferredIndex + 1) % nearEdgeCount // Either edge is nearer than the current one.
+		}
 		s.retryBudget.spend()
 		s.migration.startTime = now + s.addJitter(migrationInterval<<s.migration.attemptCount)
 		if s.migration.attemptCount == maxMigrationAttemptCount || s.migration.needsLead {

@@ -22,6 +22,7 @@ const (
 	primary   = "http://edge-1:8080"
 	backup    = "http://edge-2:8080"
 	spare     = "http://edge-3:8080"
+	remote    = "http://edge-4:8080"
 
 	playlistHold = 400 * time.Millisecond
 )
@@ -51,6 +52,10 @@ const (
 	faultNotLive
 	// faultLateSource is faultCutOff at an edge that knows the cause to be upstream.
 	faultLateSource
+	// faultSilent drops all packets.
+	faultSilent
+	// faultShed refuses the playlists of all but the two lowest rungs, and never sends their media.
+	faultShed
 )
 
 type testConnection struct {
@@ -68,18 +73,25 @@ type heldRequest struct {
 // Connect implements player.Driver.
 func (s *session) Connect(id player.ConnectionID, server string) {
 	require.Less(s.t, len(s.connections), player.MaxConnectionCount*s.channelCount)
-	s.connections[id] = &testConnection{server: server, isSilenced: s.isOffline}
+	s.connections[id] = &testConnection{server: server, isSilenced: s.isOffline || s.faults[server] == faultSilent}
 	s.connectCount++
 	isRefused := s.faults[server] == faultKilled
 	if s.hasConnectionPool {
 		s.runAt(s.now, func() { s.handleConnected(id) })
 	} else if !isRefused {
-		s.deliverAt(s.now+s.roundTrip, id, func() { s.handleConnected(id) })
+		s.deliverAt(s.now+s.roundTrip+2*s.getExtraRoundTrip(server), id, func() { s.handleConnected(id) })
 	}
 	if isRefused {
 		s.refusedCount++
 		s.deliverAt(s.now+s.roundTrip, id, func() { s.disconnect(id) })
 	}
+}
+
+func (s *session) getExtraRoundTrip(server string) time.Duration {
+	if server == remote {
+		return s.remoteRoundTrip
+	}
+	return 0
 }
 
 func (s *session) disconnect(id player.ConnectionID) {
@@ -105,7 +117,7 @@ func (s *session) Send(request player.Request) {
 	require.Less(s.t, len(s.outstanding), player.MaxRequestCount*s.channelCount)
 	s.outstanding[request.ID] = request
 	s.requests = append(s.requests, request)
-	s.runAt(s.now+s.roundTrip/2, func() {
+	s.runAt(s.now+s.roundTrip/2+s.getExtraRoundTrip(request.Source.Server), func() {
 		s.held = append(s.held, &heldRequest{Request: request, deadline: s.now + playlistHold})
 		s.serveHeld()
 		s.runAt(s.now+playlistHold, s.serveHeld)
@@ -159,8 +171,13 @@ func (s *session) serveHeld() {
 func (s *session) serve(request *heldRequest) bool {
 	fault := s.faults[request.Source.Server]
 	switch {
-	case fault == faultPaused || fault == faultKilled:
+	case fault == faultPaused || fault == faultKilled || fault == faultSilent:
 		return false
+	case fault == faultShed && request.Rung > 1 && request.Kind != player.RequestMultivariant && request.Kind != player.RequestInit:
+		if request.Kind != player.RequestPlaylist {
+			return false
+		}
+		s.refuse(request, http.StatusServiceUnavailable)
 	case s.serveCDNError(request, s.now >= request.deadline && !s.channel.hasReached(request.Position)):
 	case fault == faultUnknownChannel || fault == faultNotLive:
 		s.refuse(request, http.StatusNotFound)
@@ -194,7 +211,11 @@ func (s *session) serve(request *heldRequest) bool {
 
 func (s *session) serveMultivariant(request *heldRequest) {
 	directory := request.Source.Directory
-	text := hls.BuildMultivariantPlaylist(s.channel.last().Ladder, formatDirectory(s.edges[0], directory), formatDirectory(s.edges[1], directory)).Render()
+	directories := []string{formatDirectory(s.edges[0], directory), formatDirectory(s.edges[1], directory)}
+	if s.remoteRoundTrip > 0 {
+		directories = append(directories, formatDirectory(remote, directory))
+	}
+	text := hls.BuildMultivariantPlaylist(s.channel.last().Ladder, directories...).Render()
 	text = bytes.ReplaceAll(text, []byte(".m3u8"), []byte(".m3u8"+s.streamQuery))
 	s.respond(request, 400, true, func() { s.handlePlaylist(request.Request, text) })
 }
@@ -254,7 +275,7 @@ func (s *session) completeBody(id player.RequestID, byteCount int) {
 func (s *session) refuse(request *heldRequest, status int) {
 	reason := map[serverFault]string{
 		faultDraining: "draining", faultStarved: "overloaded", faultOverloaded: "overloaded", faultNotLive: "not-live",
-		faultCutOff: "unconfirmed",
+		faultCutOff: "unconfirmed", faultShed: "rung-shed",
 	}[s.faults[request.Source.Server]]
 	s.deliverResponseAt(max(s.now+s.roundTrip/2, s.linkFreeTime), request, true, func() {
 		s.handleResponse(request.ID, status, map[string]string{"Vaselka-Reason": cmp.Or(reason, "not-ready"), "Retry-After": s.retryAfter})
@@ -273,6 +294,8 @@ func (s *session) respond(request *heldRequest, size int, isLast bool, complete 
 		}
 		if s.bitrateCeiling > 0 {
 			fields["CMSD-Dynamic"] = fmt.Sprint(`"edge";mb=`, s.bitrateCeiling/1000)
+		} else if s.faults[request.Source.Server] == faultShed {
+			fields["CMSD-Dynamic"] = `"edge";mb=1000`
 		}
 		s.deliverResponseAt(firstByteTime+delay, request, false, func() { s.handleResponse(request.ID, http.StatusOK, fields) })
 	}

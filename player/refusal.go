@@ -56,7 +56,11 @@ func (s *session) handleRefusal(now time.Duration, request RequestID, response r
 			response = translateCDNRefusal(response)
 			s.recordCDNRefusal(now, slot, refused)
 		}
-		s.handlePlaylistRefusal(now, slot, response)
+		if response.reason == "rung-shed" && refused.rung > 0 {
+			s.handleShedRung(now, slot, refused.rung)
+		} else {
+			s.handlePlaylistRefusal(now, slot, response)
+		}
 	} else if index := s.findEntry(request); index >= 0 {
 		if s.isOnCDN(s.findActive()) {
 			response = translateCDNRefusal(response)
@@ -108,6 +112,16 @@ func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, res
 	default:
 		// The known edges may return before the router lists them, so its refusal causes no backoff.
 		s.failover.rotation, s.failover.nextAttemptTime, s.failover.contactCount = 0, now, max(0, s.failover.contactCount-1)
+	}
+}
+
+// handleShedRung requests the lowest rung's playlist at once. That has the edge's bitrate ceiling. A segment of the
+// shed rung that is incomplete starts again on the lowest.
+func (s *session) handleShedRung(now time.Duration, slot *connection, rung int) {
+	s.recordContact(now, slot)
+	s.hasShedRung, s.bitrateCeiling, slot.retryTime = true, 1, 0
+	if index := s.findFirstOutstanding(); index < len(s.queue) && int(s.queue[index].rung) >= rung {
+		s.jumpTo(Position{Sequence: s.queue[index].Position.Sequence})
 	}
 }
 

@@ -95,6 +95,9 @@ func (s *session) requestPlaylist(now time.Duration, slot *connection) {
 			request.Position = s.playlist.lastPart().Position
 		}
 	}
+	if s.hasShedRung {
+		request.Rung = min(request.Rung, s.findMaxRung())
+	}
 	// On a CDN, a second URL for each part would double the misses.
 	request.AcceptsNextPart = s.playlist != nil && request.Rung == s.playlistRung && slot.id == s.failover.active && !s.isOnCDN(slot)
 	s.sendReload(now, slot, request)

@@ -58,6 +58,9 @@ func recordSession(t *testing.T, seed uint64) *eventLog {
 	s := newConfiguredSession(t, config, log)
 	s.channel.unusedShare = float64(seed%3) / 3
 	s.edges[0] = drawValue(draw, "primary", primary, firstCDN)
+	if seed%4 > 1 && s.edges[0] == primary {
+		s.remoteRoundTrip = 170 * time.Millisecond
+	}
 	faultProbability, bandwidthScale := drawValue(draw, "faults per second", 0, 0.1, 0.3, 0.8), drawValue(draw, "scale", 1, 0.3)
 	for _, row := range drawValue(draw, "set", trace.GenerateSets(seed, 1, duration)...).Traces[0].Rows {
 		s.runTraceRow(row, bandwidthScale)
@@ -65,6 +68,9 @@ func recordSession(t *testing.T, seed uint64) *eventLog {
 			s.runFor(time.Duration(random.Int64N(int64(time.Second))))
 			s.injectFault(draw)
 			s.nextUpstreamDelay = drawValue(draw, "upstream delay", s.nextUpstreamDelay, 0, 40*time.Millisecond, 175*time.Millisecond)
+			if seed%4 == 3 && s.faults[primary] == faultStarved {
+				s.setFault(primary, faultShed)
+			}
 		} else if random.IntN(10) == 0 {
 			s.clearFaults()
 		}

@@ -34,6 +34,8 @@ type session struct {
 
 	multivariant *Multivariant
 	bitrates     []float64
+	// hasShedRung reports that an edge has refused the playlist of a rung above its ceiling.
+	hasShedRung bool
 	// ladderSequence is the segment in which an edge was last asked for the ladder.
 	ladderSequence uint64
 	// ladderExpiryTime is when the player learned that the ladder may have changed, or 0.

@@ -48,7 +48,9 @@ type session struct {
 	isOffline         bool
 	isSuspended       bool
 	edges             [2]string
-	cdn               cdnState
+	// remoteRoundTrip, unless it is 0, adds an edge in another region whose round trip is that much longer.
+	remoteRoundTrip time.Duration
+	cdn             cdnState
 	// isWatchedOnEdges makes every edge have viewers of every channel.
 	isWatchedOnEdges bool
 	// streamQuery follows each URL of a multivariant playlist.

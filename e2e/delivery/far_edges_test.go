@@ -193,3 +193,35 @@ func TestRungThatDoesNotFitAFarLinkIsShedWhileOthersPlay(t *testing.T) {
 	assert.Greater(t, viewer.getTimelyShare("360p"), 0.85)
 	assert.True(t, viewer.hasSeenCeiling)
 }
+
+//ci:extended whether a rung is shed depends on the machine's speed
+//ci:cores 4
+func TestFarEdgeDeliversEveryPartThatItLists(t *testing.T) {
+	cluster := startFarEdges(t, scenario.NodeLink{RoundTrip: 150 * time.Millisecond, LossShare: 0.003, Mbps: 4})
+	if cluster == nil {
+		return
+	}
+	startFullChannels(t, cluster, "shop")
+	viewer := &farViewer{channelURL: formatChannelURL(cluster.FindNode("edge-1"), "shop")}
+	partPattern := regexp.MustCompile(`#EXT-X-PART:.*URI="([^"]*)"`)
+	isRequested, reasons := map[string]bool{}, map[string]bool{}
+	var downloads sync.WaitGroup
+	for end := time.Now().Add(40 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		response, playlist := viewer.fetch("1080p.m3u8?_HLS_msn=0") //nolint:bodyclose // fetch closes it.
+		reasons[response.Header.Get("Vaselka-Reason")] = true
+		parts := partPattern.FindAllStringSubmatch(playlist, -1)
+		for _, part := range parts[max(len(parts)-5, 0):] {
+			if !isRequested[part[1]] {
+				isRequested[part[1]] = true
+				downloads.Go(func() {
+					start := time.Now()
+					response, _ := viewer.fetch(part[1]) //nolint:bodyclose // fetch closes it.
+					assert.Equal(t, http.StatusOK, response.StatusCode, "%s after %v", part[1], time.Since(start))
+				})
+			}
+		}
+	}
+	downloads.Wait()
+	assert.NotEmpty(t, isRequested)
+	assert.True(t, reasons["rung-shed"], reasons)
+}

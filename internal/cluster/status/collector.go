@@ -158,9 +158,10 @@ func (c *Collector) subscribe(node topology.Node) *subscription {
 	}
 	go func() {
 		defer markDecided()
+		path, _ := conn.MeasurePath()                          // A failure ends the reception too.
 		_ = conn.ReceiveAll(func(message wire.Message) error { // reconcileSubscriptions replaces a failed connection.
 			if c.receivesLoads == (message.Type == typeLoad) { // A report can precede the request for loads.
-				c.storeMessage(result, message)
+				c.storeMessage(result, message, path.MinRoundTrip)
 				markDecided()
 			}
 			return nil
@@ -169,11 +170,13 @@ func (c *Collector) subscribe(node topology.Node) *subscription {
 	return result
 }
 
-func (c *Collector) storeMessage(target *subscription, message wire.Message) {
+func (c *Collector) storeMessage(target *subscription, message wire.Message, roundTrip time.Duration) {
 	var load *Load
 	var getReport func() *Report
 	if c.receivesLoads {
-		load = DecodeLoad(message.Body)
+		if load = DecodeLoad(message.Body); load != nil {
+			load.RoundTrip = roundTrip
+		}
 	} else {
 		getReport = sync.OnceValue(func() (report *Report) {
 			if json.Unmarshal(message.Body, &report) != nil {

@@ -3,6 +3,7 @@ package status
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"vaselka/internal/media/codec"
 )
@@ -14,6 +15,8 @@ type Load struct {
 	IsMemoryFull, LacksPlaybackKeys             bool
 	// Channels is sorted by name.
 	Channels []ChannelLoad
+	// RoundTrip is not encoded. A Collector sets it to that of its connection, or to 0 if the kernel does not tell.
+	RoundTrip time.Duration
 }
 
 // ChannelLoad is one channel of a Load.

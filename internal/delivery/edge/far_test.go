@@ -2,17 +2,21 @@ package edge
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 )
 
+const lowestPlaylistPath = "/live/shoes/240p.m3u8?_HLS_msn=0"
+
 func TestCeilingExcludesShedRungs(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
-		getCeilingKbps := func() int { return f.get(playlistPath + "?_HLS_msn=0").source.(*grantedPlaylist).ceilingKbps }
+		getCeilingKbps := func() int { return f.get(lowestPlaylistPath).source.(*grantedPlaylist).ceilingKbps }
 		require.Zero(t, getCeilingKbps())
 		f.update(func(view *fanout.View) { view.ShedRungs = media.AllRungs &^ 1 })
 		require.Equal(t, 850, getCeilingKbps())
@@ -27,5 +31,26 @@ func TestChannelsThatAreOffTheAirTakeNoMemory(t *testing.T) {
 			f.requireHeld(f.get(fmt.Sprintf("/live/ended-%d/index.m3u8", index)))
 		}
 		require.False(t, f.report().IsMemoryFull)
+	})
+}
+
+func TestShedRungIsNotListed(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		upperPath := playlistPath + "?_HLS_msn=0"
+		answered := f.get(upperPath)
+		f.update(func(view *fanout.View) { view.ShedRungs = media.AllRungs &^ 1 })
+		require.Same(t, shedRungResponse, answered.source.Response(), "a playlist that has not been written yet")
+		require.Equal(t, frontend.ReasonRungShed, f.get(upperPath).getField(frontend.ReasonHeader))
+		require.NotSame(t, shedRungResponse, f.get(lowestPlaylistPath).source.Response())
+	})
+}
+
+func TestListedPartOfAShedRungIsHeldUntilItArrives(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.update(func(view *fanout.View) { view.Window, view.ShedRungs = f.evictPayload(1), media.AllRungs&^1 })
+		stream := f.get(mediaPath + "100.1.m4s")
+		f.advanceConfirmed(2 * mediaHold)
+		f.setWindow(f.log.Records)
+		f.requireBody(stream, http.StatusOK, formatParts("100.1"))
 	})
 }

@@ -27,6 +27,9 @@ func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
 	if set == nil || !current.isFresh(now) {
 		return outcomeHeld
 	}
+	if current.isShed(w.resource.Rung) && set.isInStream(w.streamID) {
+		return w.fail(shedRungResponse)
+	}
 	isBlocking := w.variant&variantBlocking != 0
 	isSatisfied := w.resource.Kind == hls.ResourceMultivariant || isBlocking && set.listsPosition(w.target)
 	// An ended playlist answers any directive, but the target may be in a later timeline that has not arrived yet.

@@ -118,6 +118,9 @@ func (p *newestPlaylist) Response() *httpserver.Response {
 	if !current.playlists.hasPlaylist(p.rung) || !current.playlists.isInStream(p.streamID) {
 		return notReadyResponse
 	}
+	if current.isShed(p.rung) {
+		return shedRungResponse
+	}
 	key := p.playlistKey
 	if !current.playlists.hasNextPart || current.playlists.last.Position != p.position {
 		key.variant &^= variantNextPart

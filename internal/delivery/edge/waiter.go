@@ -102,6 +102,9 @@ func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outc
 		return outcomeCanceled
 	case !w.isExpired(now):
 		return outcomeHeld
+	case w.hasRequestedPayload && current.ShedRungs != 0 && current.isFresh(now) && now.Sub(w.arrival) < media.Retention:
+		w.deadline = now.Add(media.PartTarget) // The payload is queued on a link that works.
+		return outcomeHeld
 	case current.IsSuspended:
 		return w.fail(suspendedResponse)
 	case isStarved && current.isFresh(now):

@@ -72,14 +72,20 @@ func (t *tree) addRootResult(now time.Duration, answer *barrierAnswer, result ba
 type barrierWaiter struct {
 	answer    *barrierAnswer
 	arrivedAt time.Duration
+	isDetour  bool
 }
 
 func (t *tree) addBarrierWaiters(now time.Duration, child link, request message) {
 	answer := newBarrierAnswer(child, request)
 	for _, query := range request.queries {
 		state := t.useChannel(now, query.channel)
-		state.barrierWaiters = append(state.barrierWaiters, barrierWaiter{answer, now})
-		t.setTimer(state, max(now, t.schedule.nextForwardingAt))
+		state.barrierWaiters = append(state.barrierWaiters, barrierWaiter{answer, now, query.isDetour})
+		if query.isDetour { // The other relay has already waited for its forwardingInterval.
+			t.setTimer(state, now)
+		} else {
+			state.lastEdgeBarrierAt = now
+			t.setTimer(state, max(now, t.schedule.nextForwardingAt))
+		}
 	}
 }
 
@@ -91,16 +97,14 @@ func (c *channel) updateBarrierWaiters(now time.Duration) (hasNewWaiters bool) {
 	return len(c.barrierWaiters) > 0 && c.barrierWaiters[len(c.barrierWaiters)-1].arrivedAt >= c.lastBarrierAt
 }
 
-func (t *tree) answerBarrierWaiters(now time.Duration, state *channel, start time.Duration, confirmation partlog.Confirmation) {
+func (t *tree) answerBarrierWaiters(now time.Duration, state *channel, sender *parent, start time.Duration, result barrierResult) {
 	if len(state.subscriptions) > maxOfferedEdgeCount {
-		confirmation.Writer = ""
+		result.Writer = ""
 	}
-	result := barrierResult{channel: state.name, Confirmation: confirmation}
-	if source := state.route.subscribedTo; source != nil {
-		result.isCrossing = t.isRemote(source)
-	}
+	source := state.route.subscribedTo
+	result.isCrossing = source != nil && t.isRemote(source)
 	state.barrierWaiters = slices.DeleteFunc(state.barrierWaiters, func(waiter barrierWaiter) bool {
-		if waiter.arrivedAt >= start {
+		if waiter.arrivedAt >= start || waiter.isDetour && (sender.isRelay() || source != nil && source.isRelay()) {
 			return false
 		}
 		t.addResult(now, waiter.answer, result)

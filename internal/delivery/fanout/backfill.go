@@ -54,7 +54,7 @@ func (t *tree) selectLiveRungs(now time.Duration, state *channel) media.RungSet 
 			rungs |= subscription.liveRungs
 		}
 	}
-	return rungs &^ state.shedding.rungs
+	return rungs&^state.shedding.rungs | state.shedding.trialRung
 }
 
 func (c *channel) selectLeasedRungs(now time.Duration) media.RungSet {
@@ -167,7 +167,7 @@ func (c *channel) findUnsentFetch(source *parent) (first *fetch) {
 	for index := range c.fetches {
 		pending, limit := &c.fetches[index], maxFetchCount
 		switch {
-		case pending.rungs&c.shedding.rungs != 0:
+		case c.shedding.isUnlisted(pending.payloadID):
 			limit = 1
 		case source.hasLanes && pending.rungs == lowestRung:
 			limit = maxLowestFarFetchCount

@@ -87,7 +87,7 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDu
 		}
 		t.updateLiveRungs(now, state)
 		probeTargets := t.advanceRoute(now, state)
-		query := barrierQuery{state.name, t.sumDemand(now, state)}
+		query := barrierQuery{channel: state.name, demand: t.sumDemand(now, state), isDetour: t.self.Role == topology.RoleRelay}
 		for _, node := range probeTargets {
 			state.search.lastProbed = t.useParent(now, node)
 			batches.add(state.search.lastProbed, query)
@@ -96,7 +96,7 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDu
 			t.subscribeEarly(now, state)
 		}
 		hasNewWaiters := state.updateBarrierWaiters(now)
-		isDue := t.scheduleOwnBarriers(now, state, isPeriodicDue) || len(probeTargets) > 0 || hasNewWaiters && isForwardingDue
+		isDue := t.scheduleOwnBarriers(now, state, isPeriodicDue) || len(probeTargets) > 0 || hasNewWaiters && (isForwardingDue || state.hasNewDetourWaiter())
 		if isDue && state.route.parent != nil {
 			if batches.add(state.route.parent, query); isPeriodicDue {
 				t.watchForBacklog(now, state)
@@ -147,12 +147,16 @@ func (t *tree) handleBarrierResults(now time.Duration, sender *parent, received 
 		if state == nil {
 			continue
 		}
+		if sender.isFar() {
+			result.upstreamRoundTrip += sender.roundTrip
+		}
 		if t.isRemote(sender) && result.Status != partlog.BarrierMoved && (t.self.Role != topology.RoleEdge || t.hasRelays()) {
 			result.Writer = "" // A direct subscription would need another far link, and carry the channel across it again.
 		}
 		t.handleBarrierResult(now, state, sender, received.barrierStart, result)
 		if result.Status == partlog.BarrierConfirmed && sender == state.route.parent {
 			state.upstream.addRoundTrip(now, now-received.barrierStart)
+			state.upstream.pathRoundTrip = result.upstreamRoundTrip
 			state.updateRoundTrip()
 		}
 	}
@@ -165,7 +169,7 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 	case partlog.BarrierUnavailable:
 		if !confirmation.HasOnlyHistory {
 			if confirmation.QueueDelay > 0 && sender == state.route.parent { // The edges must not suspect their relay either.
-				t.answerBarrierWaiters(now, state, start, confirmation)
+				t.answerBarrierWaiters(now, state, sender, start, result)
 			}
 			return
 		}
@@ -173,7 +177,7 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 		t.handleMoved(now, state, sender, start, confirmation)
 		return
 	}
-	t.answerBarrierWaiters(now, state, start, confirmation)
+	t.answerBarrierWaiters(now, state, sender, start, result)
 	if start >= state.resultStart {
 		isFirst := state.resultStart == 0
 		state.resultStart = start
@@ -201,7 +205,7 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 			state.notifyWatchers()
 		}
 	}
-	t.handlePassedBarrier(state, passedProbe{sender, confirmation.Writer, start, now, result.isCrossing})
+	t.handlePassedBarrier(state, passedProbe{sender, confirmation.Writer, start, now, result.isCrossing, result.upstreamRoundTrip})
 }
 
 // updateAccess applies what a barrier says of the channel's access rules. A writer that has only history may have been replaced,

@@ -304,3 +304,29 @@ func TestPayloadsThatOvertakeTooManyHeadersAreFetchedAgain(t *testing.T) {
 		require.Equal(t, record, state.window.FindRecord(record.Position))
 	}
 }
+
+func TestShedRungIsListedAgainOnlyWithItsNewestPayloads(t *testing.T) {
+	s := startFarNodes(t, 1, 1, 1, 150*time.Millisecond)
+	edge := s.nodes["edge-000"]
+	state := edge.watchChannel()
+	s.runFor(2 * time.Second)
+	edge.laneSendDurations[selectLane(upperRung, true)] = 2 * media.PartTarget
+	for state.getShedRungs() == 0 {
+		edge.watchUpperRung(media.PartTarget)
+	}
+	lastListed := state.window.Last().Position
+	for step := range 2 * maxSheddingDuration / media.PartTarget {
+		s.runFor(media.PartTarget)
+		require.NotZero(t, state.getShedRungs(), "a trial that fails must list nothing")
+		if step == 21 {
+			require.True(t, state.window.FindRecord(lastListed).HasPayload())
+		}
+	}
+	clear(edge.laneSendDurations[:])
+	for deadline := s.now + 2*maxSheddingDuration; state.getShedRungs() != 0; s.runFor(media.PartTarget) {
+		require.Less(t, s.now, deadline)
+	}
+	for _, record := range state.window[len(state.window)-20 : len(state.window)-2] {
+		require.True(t, record.HasPayload(), record.Position)
+	}
+}

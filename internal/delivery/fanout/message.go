@@ -93,12 +93,16 @@ type barrierResult struct {
 	partlog.Confirmation
 	// isCrossing reports that the relay receives the channel over a far link.
 	isCrossing bool
+	// upstreamRoundTrip is the sum of the round trips of the links between the sender and the writer.
+	upstreamRoundTrip time.Duration
 }
 
 // barrierQuery is one channel of a barrier.
 type barrierQuery struct {
 	channel string
 	demand
+	// isDetour marks a relay's query, which another relay answers only with an origin's own result. Detours therefore form no cycle.
+	isDetour bool
 }
 
 type subscriptionRequest struct {
@@ -135,12 +139,14 @@ func (r *barrierResult) visitFields(f *codec.Fields) {
 	codec.Text(f, 1, &r.channel)
 	f.Message(2, r.VisitFields)
 	f.Bool(3, &r.isCrossing)
+	codec.Int(f, 4, &r.upstreamRoundTrip)
 }
 
 func (q *barrierQuery) visitFields(f *codec.Fields) {
 	codec.Text(f, 1, &q.channel)
 	codec.Bounded(f, 2, &q.viewerCount, math.MaxInt)
 	codec.Uint(f, 3, &q.watchedRungs)
+	f.Bool(4, &q.isDetour)
 }
 
 func (r *subscriptionRequest) visitFields(f *codec.Fields) {

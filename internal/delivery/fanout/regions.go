@@ -2,9 +2,47 @@ package fanout
 
 import (
 	"slices"
+	"time"
 
 	"vaselka/internal/cluster/topology"
 )
+
+// detourDelay is how long a relay probes only origins before it also probes the relays of other regions. Most takeovers are shorter.
+const detourDelay = 600 * time.Millisecond
+
+// selectDetours returns a relay of each other region, which may still reach the writer.
+// Only an edge's demand counts, because two relays would otherwise keep each other searching.
+func (t *tree) selectDetours(now time.Duration, state *channel) (targets []topology.Node) {
+	outageDuration := now - state.route.outageStart()
+	if t.self.Role != topology.RoleRelay || t.self.Region == "" || outageDuration < detourDelay || now < state.search.nextDetourAt ||
+		now-state.lastEdgeBarrierAt > idleChannelTimeout {
+		return nil
+	}
+	state.search.nextDetourAt = now + min(outageDuration/3, maxProbeInterval)
+	// A region's first relay is the one that its edges use, so a second is probed only later.
+	limit, countByRegion := min(1+int(2*outageDuration/candidateGrowthInterval), minCandidateCount), map[string]int{}
+	for _, node := range t.listCandidates(now, state, topology.RoleRelay) {
+		if countByRegion[node.Region]++; t.isInOtherRegion(node) && countByRegion[node.Region] <= limit {
+			targets = append(targets, node)
+		}
+	}
+	return targets
+}
+
+// hasNewDetourWaiter reports that another relay's barrier has arrived after this node's last one.
+func (c *channel) hasNewDetourWaiter() bool {
+	return slices.ContainsFunc(c.barrierWaiters, func(waiter barrierWaiter) bool { return waiter.isDetour && waiter.arrivedAt >= c.lastBarrierAt })
+}
+
+// countRegions expects nodes in an order that alternates regions.
+func countRegions(nodes []topology.Node) int {
+	for count, node := range nodes {
+		if slices.ContainsFunc(nodes[:count], func(earlier topology.Node) bool { return earlier.Region == node.Region }) {
+			return count
+		}
+	}
+	return len(nodes)
+}
 
 func (t *tree) isInOtherRegion(node topology.Node) bool {
 	return t.self.Region != "" && node.Region != "" && node.Region != t.self.Region

@@ -71,6 +71,8 @@ type route struct {
 	// both receive the channel from a remote writer.
 	isInOtherRegion, isCrossing bool
 	firstRelay                  string
+	// isDetour reports that a relay receives the channel from another region's relay, because it cannot reach the writer.
+	isDetour bool
 	// replacement is set in routeReplacing.
 	replacement *passedProbe
 }
@@ -81,6 +83,7 @@ type passedProbe struct {
 	offeredWriter       string
 	startedAt, passedAt time.Duration
 	isCrossing          bool
+	upstreamRoundTrip   time.Duration
 }
 
 func (r *route) state(now time.Duration) routeState {
@@ -91,7 +94,7 @@ func (r *route) state(now time.Duration) routeState {
 		return routeReplacing
 	case isSuspect:
 		return routeSuspect
-	case r.needsAnotherRelay() || r.offeredWriter != "" || r.isCrossing || r.isInOtherRegion:
+	case r.needsAnotherRelay() || r.offeredWriter != "" || r.isCrossing || r.isInOtherRegion || r.isDetour:
 		return routeRelocating
 	}
 	return routeStable
@@ -188,6 +191,10 @@ func (t *tree) handlePassedBarrier(state *channel, passed passedProbe) {
 		isAdopted = true
 	case routeStable:
 	case routeRelocating:
+		if route.isDetour {
+			isAdopted = !isRelay
+			break
+		}
 		isAdopted = isAdopted || isRelay && route.needsAnotherRelay() ||
 			passed.sender.node.Name == route.firstRelay && (passed.isCrossing || route.isInOtherRegion)
 	case routeSuspect:
@@ -195,7 +202,7 @@ func (t *tree) handlePassedBarrier(state *channel, passed passedProbe) {
 		route.replacement = &passed
 		t.setTimer(state, passed.passedAt+forwardingInterval)
 	case routeReplacing:
-		if isRelay && !route.replacement.sender.isRelay() {
+		if prefersRelay := t.self.Role == topology.RoleEdge; isRelay == prefersRelay && route.replacement.sender.isRelay() != prefersRelay {
 			route.replacement = &passed
 		}
 	}
@@ -231,7 +238,7 @@ func (t *tree) prepareDirectSubscriptions(now time.Duration, state *channel, sen
 	}
 	var edges []link
 	for _, waiter := range state.barrierWaiters {
-		if !slices.Contains(edges, waiter.answer.child) {
+		if !waiter.isDetour && !slices.Contains(edges, waiter.answer.child) {
 			if edges = append(edges, waiter.answer.child); len(edges) > maxOfferedEdgeCount {
 				return
 			}
@@ -285,6 +292,10 @@ func (t *tree) adoptParent(now time.Duration, state *channel, passed passedProbe
 		t.unsubscribeUpstream(state)
 	}
 	route.isInOtherRegion = route.parent.isRelay() && t.isInOtherRegion(route.parent.node)
+	route.isDetour = route.parent.isRelay() && t.self.Role == topology.RoleRelay
+	if route.parent == passed.sender {
+		state.upstream.pathRoundTrip = passed.upstreamRoundTrip
+	}
 	state.updateRoundTrip()
 	t.metrics.parentChangeCount.Inc()
 	t.subscribeUpstream(now, state)

@@ -26,7 +26,7 @@ const (
 
 // search decides which nodes a channel probes, and when. It outlives the channel's routes.
 type search struct {
-	nextProbeAt, nextRelocationAt time.Duration
+	nextProbeAt, nextRelocationAt, nextDetourAt time.Duration
 	// minProbeInterval is the time in which the last origin that lacked CPU time can answer. A faster probe would only delay it.
 	minProbeInterval time.Duration
 	// A cursor counts the probes of one role.
@@ -90,13 +90,15 @@ func (t *tree) selectOutageProbes(now time.Duration, state *channel) (targets []
 		interval = min(interval, originFallbackDelay-outageDuration)
 	}
 	t.probeAt(now+interval, state)
-	return targets
+	return append(t.selectDetours(now, state), targets...)
 }
 
 // selectRelocationProbes returns a parent that would be better than the channel's own, which works, or none.
 func (t *tree) selectRelocationProbes(now time.Duration, state *channel) (targets []topology.Node) {
 	switch {
 	case state.route.state(now) != routeRelocating || now < state.search.nextRelocationAt:
+	case state.route.isDetour:
+		targets = append(t.selectCandidate(now, state, topology.RoleOrigin, &state.search.originCursor), t.selectNamedNode(now, state.search.writerHint)...)
 	case state.route.needsAnotherRelay():
 		targets = t.selectCandidate(now, state, topology.RoleRelay, &state.search.relayCursor)
 	case state.route.isCrossing || state.route.isInOtherRegion:
@@ -143,8 +145,8 @@ func (t *tree) selectNamedNode(now time.Duration, name string) []topology.Node {
 }
 
 // listCandidates returns the usable nodes of a role in the channel's rendezvous order, with the parent. The order alternates
-// zones, because a zone that is cut off would otherwise hold all candidates of some channels. Relays of this
-// node's region come first.
+// zones, because a zone that is cut off would otherwise hold all candidates of some channels. Origins alternate
+// regions too, and relays of this node's region come first.
 func (t *tree) listCandidates(now time.Duration, state *channel, role topology.Role) []topology.Node {
 	nodes := t.directory.ListNodes(role)
 	if len(nodes) == 0 && role == topology.RoleOrigin {
@@ -154,6 +156,9 @@ func (t *tree) listCandidates(now time.Duration, state *channel, role topology.R
 	ranked = topology.InterleaveZones(ranked, func(node topology.Node) string { return node.Zone })
 	if role == topology.RoleRelay && t.self.Region != "" {
 		ranked = topology.PreferRegion(t.self.Region, ranked)
+	}
+	if role == topology.RoleOrigin && t.self.Region != "" {
+		ranked = topology.InterleaveZones(ranked, func(node topology.Node) string { return node.Region })
 	}
 	return slices.DeleteFunc(ranked, func(node topology.Node) bool {
 		isUnsuitableRelay := role == topology.RoleRelay && (node.IsDraining || now < state.search.avoidUntil[node.Name])
@@ -173,6 +178,9 @@ func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.
 		candidates = t.selectOwnRegion(candidates)
 	}
 	candidateCount := minCandidateCount + int(max(now-state.route.outageStart(), 0)/candidateGrowthInterval)
+	if role == topology.RoleOrigin {
+		candidateCount = max(candidateCount, countRegions(candidates))
+	}
 	index := *cursor % candidateCount
 	*cursor++
 	if role == topology.RoleRelay {

@@ -17,6 +17,9 @@ func (n *simulatedNode) connect(target *parent) link {
 	s := n.simulator
 	c := &simulatedConnection{child: n, parent: s.nodes[target.node.Name], entry: target}
 	c.roundTrip = (c.child.roundTrip - c.parent.roundTrip).Abs()
+	if roundTrip, isSet := s.regionRoundTrips[c.getRegionPair()]; isSet {
+		c.roundTrip = roundTrip
+	}
 	c.establishedAt = s.now + s.handshakeDuration + 2*c.roundTrip
 	s.connectionCount++
 	n.connections = append(n.connections, c)
@@ -25,8 +28,24 @@ func (n *simulatedNode) connect(target *parent) link {
 		c.close()
 		return c
 	}
-	n.schedule(max(c.establishedAt, c.parent.pausedUntil), func() { n.tree.handleParentConnected(s.now, target, c.roundTrip) })
+	if !c.dropIfLinkHasFailed() {
+		n.schedule(max(c.establishedAt, c.parent.pausedUntil), func() { n.tree.handleParentConnected(s.now, target, c.roundTrip) })
+	}
 	return c
+}
+
+func (c *simulatedConnection) getRegionPair() [2]string {
+	first, second := c.child.tree.self.Region, c.parent.tree.self.Region
+	return [2]string{min(first, second), max(first, second)}
+}
+
+// dropIfLinkHasFailed makes the connection lose all messages until its silence timeout.
+func (c *simulatedConnection) dropIfLinkHasFailed() (isDropped bool) {
+	if s := c.child.simulator; s.failedLinks[c.getRegionPair()] && !c.isDropped {
+		c.isDropped = true
+		s.schedule(s.now+linkOptions.SilenceTimeout+farSilenceRoundTrips*c.roundTrip, c.close)
+	}
+	return c.isDropped
 }
 
 // simulatedConnection is a link to a parent: ordered streams in each direction.
@@ -37,8 +56,8 @@ type simulatedConnection struct {
 	lastArrivalAt, lastIsolatedArrivalAt [2][laneCount + 1]time.Duration
 	establishedAt                        time.Duration
 	// isolatedAt is the end of the handshake of the barriers' own connection, or 0 if they have none.
-	isolatedAt time.Duration
-	isClosed   bool
+	isolatedAt          time.Duration
+	isClosed, isDropped bool
 }
 
 type childEnd struct {
@@ -109,7 +128,7 @@ func (c *simulatedConnection) transmit(direction int, sender, receiver *simulate
 	}
 	lastArrivals[stream] = max(lastArrivals[stream], arrivalAt, receiver.pausedUntil+time.Microsecond)
 	receiver.schedule(lastArrivals[stream], func() {
-		if !c.isClosed {
+		if !c.isClosed && !c.dropIfLinkHasFailed() {
 			deliver(received)
 		}
 	})

@@ -58,6 +58,9 @@ type simulator struct {
 	connectionCount, isolationCount int
 	// areEdgesIdle starts edges without a subscription.
 	areEdgesIdle bool
+	// The keys of regionRoundTrips and failedLinks are sorted pairs of regions.
+	regionRoundTrips map[[2]string]time.Duration
+	failedLinks      map[[2]string]bool
 }
 
 type simulatedNode struct {

@@ -83,6 +83,8 @@ type channel struct {
 	checkpoints   []checkpoint
 	lastBarrierAt time.Duration
 	lastUsedAt    time.Duration
+	// lastEdgeBarrierAt is when an edge last asked this relay about the channel.
+	lastEdgeBarrierAt time.Duration
 	// windowEnd is the window's last position at the newest barrier, and windowEndAt the first barrier that saw it.
 	windowEnd   media.Position
 	windowEndAt time.Duration

@@ -12,6 +12,8 @@ type upstreamDelay struct {
 	windowEnd time.Duration
 	// minRoundTrips holds the previous window's minimum and the current one's.
 	minRoundTrips [2]time.Duration
+	// pathRoundTrip is the sum over the far links of the current path. It applies at once when that becomes longer.
+	pathRoundTrip time.Duration
 }
 
 func (u *upstreamDelay) addRoundTrip(now, roundTrip time.Duration) {
@@ -26,5 +28,5 @@ func (u *upstreamDelay) addRoundTrip(now, roundTrip time.Duration) {
 }
 
 func (u *upstreamDelay) getEstimate() time.Duration {
-	return min(u.minRoundTrips[0], u.minRoundTrips[1]) / 2
+	return max(min(u.minRoundTrips[0], u.minRoundTrips[1]), u.pathRoundTrip) / 2
 }

@@ -27,7 +27,7 @@ type View struct {
 	RevocationID                          uint64
 	// IsSuspended reports that the channel's writer takes no frames because it lacks CPU time.
 	IsSuspended bool
-	// ShedRungs are the upper rungs that a far link on the path cannot carry in time. Their payloads arrive late, and only on request.
+	// ShedRungs are the upper rungs that a far link on the path cannot carry in time. An edge must not list them.
 	ShedRungs media.RungSet
 	// ViewerCount is where an edge stores the channel's audience, by which writers rank their channels. It is nil in the zero View.
 	ViewerCount *atomic.Int64

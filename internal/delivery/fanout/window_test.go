@@ -55,7 +55,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	for _, seed := range []message{
 		{messageType: typeRecord, channel: "a", records: records},
 		{messageType: typeHeaders, channel: "a", records: records},
-		{messageType: typeBarrierRequest, queries: []barrierQuery{{"a", demand{7, 3}}, {channel: "b"}}},
+		{messageType: typeBarrierRequest, queries: []barrierQuery{{"a", demand{7, 3}, true}, {channel: "b"}}},
 	} {
 		f.Add(uint8(seed.messageType), bytes.Join(seed.encode(), nil))
 	}

@@ -22,6 +22,7 @@ const (
 	ReasonOverloaded     = "overloaded"
 	ReasonSuspended      = "suspended"
 	ReasonDraining       = "draining"
+	ReasonRungShed       = "rung-shed"
 	ReasonNoPlaybackKeys = "no-playback-keys"
 )
 

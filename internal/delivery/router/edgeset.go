@@ -54,6 +54,8 @@ type selection struct {
 	candidates, members []*edgeLoad
 	// cumulativeWeights[i] is the sum of the weights of members[:i+1].
 	cumulativeWeights []float64
+	// remoteEdgesByRegion caches listRemoteEdges.
+	remoteEdgesByRegion map[string][]*edgeLoad
 }
 
 func (s *edgeSet) recordJoin(now time.Time) {
@@ -63,7 +65,7 @@ func (s *edgeSet) recordJoin(now time.Time) {
 
 // resize recomputes the members and their weights.
 func (s *edgeSet) resize(now time.Time, edges *fleet) {
-	s.fleet = edges
+	s.fleet, s.remoteEdgesByRegion = edges, nil
 	viewerCount := s.selectCandidates(edges.listSubscribers(s.channel))
 	if neededSize := s.countNeededEdges(viewerCount, edges.routerCount); neededSize >= s.size || now.Sub(s.sizeNeededAt) > shrinkDelay {
 		s.size, s.sizeNeededAt = neededSize, now

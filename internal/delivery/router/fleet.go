@@ -15,7 +15,7 @@ import (
 const minOverflowEdgeCount = 3
 
 // SelectMonitoredEdges returns the edges whose reports a router needs. A router with a location needs that location's
-// edges, and as many others to take their overflow. Reports then grow with the number of edges, and not with the
+// edges, as many others to take their overflow, and as many in each other region. Reports then grow with the number of edges, and not with the
 // product of routers and edges. Shields have the viewer counts of every location.
 func SelectMonitoredEdges(region, location string, edges []topology.Node) []topology.Node {
 	if location == "" {
@@ -32,8 +32,10 @@ func SelectMonitoredEdges(region, location string, edges []topology.Node) []topo
 			remote = append(remote, edge)
 		}
 	}
-	overflowCount := min(max(len(local), minOverflowEdgeCount), len(remote))
-	return slices.Concat(local, topology.PreferRegion(region, topology.RankNodes(location, remote))[:overflowCount], shields)
+	count, ranked := max(len(local), minOverflowEdgeCount), topology.PreferRegion(region, topology.RankNodes(location, remote))
+	overflow := ranked[:min(count, len(ranked))]
+	failover := slices.DeleteFunc(selectFailoverEdges(region, ranked, count), func(edge topology.Node) bool { return slices.Contains(overflow, edge) })
+	return slices.Concat(local, overflow, failover, shields)
 }
 
 // fleet is the router's view of the edges at one time. It is immutable, and shares what has not changed with its predecessor.
@@ -47,6 +49,11 @@ type fleet struct {
 	hasSpareCapacityInRegion bool
 	routerCount              int
 	headroom                 cdn.Headroom
+	// regions has the nearest first. isCutOff reports that the router's region reaches no other.
+	regions  []regionLoad
+	isCutOff bool
+	// nearestOtherRegion caches findNearestOtherRegion.
+	nearestOtherRegion string
 	// version counts the fleets of a router.
 	version int
 }
@@ -59,6 +66,7 @@ type membership struct {
 	// rankingsByLocation has an entry for "" and for each location with an edge. It ranks the edges in it, the others of the
 	// region, and the rest.
 	rankingsByLocation map[string]func() [3]*topology.Ranking
+	rankingsByRegion   map[string]func() *topology.Ranking
 	// region is the router's, and zoneCount the number of its zones.
 	region    string
 	zoneCount int
@@ -84,7 +92,13 @@ func newMembership(config *Config, registered []topology.Node) *membership {
 		})
 	}
 	addLocation("")
+	m.rankingsByRegion = map[string]func() *topology.Ranking{}
 	for index, node := range nodes {
+		if region := node.Region; m.rankingsByRegion[region] == nil {
+			m.rankingsByRegion[region] = sync.OnceValue(func() *topology.Ranking {
+				return topology.NewRanking(nodes, func(node *topology.Node) bool { return node.Region == region })
+			})
+		}
 		if m.indexByName[node.Name] = index; m.rankingsByLocation[node.Location] == nil {
 			addLocation(node.Location)
 		}
@@ -121,13 +135,16 @@ func (f *fleet) buildSuccessor(config *Config) *fleet {
 		}
 		next.edges[index] = edge
 	}
-	// A router that hears no edge is the one at fault, and registered edges are still the best answer.
-	if !slices.ContainsFunc(next.edges, func(edge edgeLoad) bool { return edge.isReporting }) {
-		for index := range next.edges {
-			next.edges[index].isReporting = true
-		}
+	// A router that hears no edge, or no other region, is the one at fault, and registered edges are still the best answer.
+	isAnyReporting := slices.ContainsFunc(next.edges, func(edge edgeLoad) bool { return edge.isReporting })
+	next.isCutOff = isAnyReporting && isRegionCutOff(next.region, next.edges)
+	for index := range next.edges {
+		edge := &next.edges[index]
+		edge.isReporting = edge.isReporting || !isAnyReporting || next.isCutOff && edge.node.Region != next.region
 	}
 	scaleCapacities(next.edges)
+	next.regions = sumRegions(next.region, next.edges)
+	next.nearestOtherRegion = next.findNearestOtherRegion()
 	next.headroom = next.measureHeadroom(config)
 	for _, edge := range next.edges {
 		next.hasSpareCapacityInRegion = next.hasSpareCapacityInRegion || edge.hasSpareCapacity() && next.isNear(edge.node, "")

@@ -79,7 +79,10 @@ func (r *Router) selectPathways(request *playlistRequest) []topology.Node {
 	for _, pathway := range assigned.CDNs {
 		nodes = append(nodes, describeCDN(pathway))
 	}
-	if len(nodes) == 0 || assigned.HasEdgeBackup {
+	if len(nodes) == 0 {
+		return r.selectEdges(request.Channel, location, fromURL)
+	}
+	if assigned.HasEdgeBackup {
 		nodes = append(nodes, r.selectEdges(request.Channel, location, fromURL)...)
 	}
 	return nodes[:min(len(nodes), pathwayCount)]

@@ -29,8 +29,8 @@ type playlistKey struct {
 	// ladder identifies an immutable ladder by its first element.
 	ladder    *media.Rung
 	streamID  media.StreamID
-	edgeNames [pathwayCount]string
-	locations [pathwayCount]channelLocation
+	edgeNames [maxPathwayCount]string
+	locations [maxPathwayCount]channelLocation
 	// steering is the zero value without content steering.
 	steering    steeringState
 	acceptsGzip bool

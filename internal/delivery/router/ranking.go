@@ -17,6 +17,8 @@ const (
 	penaltySameZone
 	// penaltyRemote is for another location, while the viewer's own has spare capacity.
 	penaltyRemote
+	// penaltyFarRegion is for a region that is neither the router's nor the nearest other one with spare capacity.
+	penaltyFarRegion
 	// penaltyOtherRegion is for another region, while the router's own has spare capacity.
 	penaltyOtherRegion
 	// penaltyStale is for an edge that cannot confirm the channel, through a fault of its own.
@@ -41,6 +43,8 @@ func (s *edgeSet) computePenalty(edge *edgeLoad) (sum penalty) {
 	add(penaltyNoRoom, !isSubscribed && (edge.spareCapacity() == 0 || edge.load.IsMemoryFull))
 	add(penaltyRemote, !s.isOverflowing && !isInLocation(edge.node, s.location))
 	add(penaltyOtherRegion, s.fleet.hasSpareCapacityInRegion && !s.fleet.isNear(edge.node, s.location))
+	add(penaltyFarRegion, s.fleet.nearestOtherRegion != "" && edge.node.Region != s.fleet.nearestOtherRegion && !s.fleet.isNear(edge.node, s.location))
+	add(penaltyStale, s.fleet.isUnreachableFromWriter(edge, s.channel))
 	// During a slow takeover no edge can confirm the channel, and another subscription would outlast it by minutes.
 	add(penaltyStale, entry.IsStale && (s.isConfirmed || !edge.hasCurrentChannel))
 	add(penaltySilent, !edge.isReporting)

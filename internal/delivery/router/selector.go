@@ -45,7 +45,7 @@ func newSelector(config *Config, seeds *rand.Rand) *selector {
 	return s
 }
 
-// selectEdges returns a primary and usually a backup for one viewer, or nothing if no edge is usable. A location
+// selectEdges returns a primary, usually a backup, and with regions an edge elsewhere; or nothing if no edge is usable. A location
 // that has no edge is treated as none, which also bounds the number of sets.
 func (s *selector) selectEdges(now time.Time, channel, location string) []topology.Node {
 	return s.selectEdgesFrom(now, channel, location, "")
@@ -69,8 +69,8 @@ func (s *selector) selectEdgesFrom(now time.Time, channel, location, fromURL str
 	if set.fleet != edges {
 		set.resize(now, edges)
 	}
-	nodes := make([]topology.Node, 0, 2)
-	for _, edge := range set.keepEdge(set.drawEdges(shard.random), fromURL, shard.random) {
+	nodes := make([]topology.Node, 0, maxPathwayCount)
+	for _, edge := range set.addRemoteEdge(set.keepEdge(set.drawEdges(shard.random), fromURL, shard.random), shard.random) {
 		nodes = append(nodes, *edge.node)
 	}
 	return nodes

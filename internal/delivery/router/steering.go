@@ -25,8 +25,9 @@ const (
 	edgeParameter = "edge"
 	// weightsParameter is Router.hashWeights as of the viewer's last draw.
 	weightsParameter = "weights"
-	// pathwayCount is a primary and a backup.
-	pathwayCount = 2
+	// pathwayCount is a primary and a backup. maxPathwayCount adds an edge in another region.
+	pathwayCount    = 2
+	maxPathwayCount = 3
 )
 
 var steeringHead = httpserver.NewHead(http.StatusOK, []httpserver.Field{
@@ -136,20 +137,31 @@ func (r *Router) buildSteeringManifest(request playlistRequest, ladder media.Lad
 	return steeringHead.NewResponse(body)
 }
 
-// renewEdges returns the first usable ones of the named edges, and selects more if they are too few.
+// renewEdges returns the first usable ones of the named edges, and selects more if they are too few. It keeps an edge of another
+// region as the last, and otherwise only while the router's region is full.
 func (s *selector) renewEdges(now time.Time, channel, location string, names []string) []topology.Node {
-	var nodes []topology.Node
+	edges := s.fleet.Load()
+	var nodes, remoteNodes []topology.Node
 	addNode := func(node topology.Node) {
-		if len(nodes) < pathwayCount && !slices.Contains(listNames(nodes), node.Name) {
+		isNew := !slices.Contains(listNames(nodes), node.Name)
+		needsRemote := len(nodes) == pathwayCount && nodes[0].Region == nodes[1].Region && node.Region != nodes[0].Region
+		if isNew && (len(nodes) < pathwayCount || needsRemote) {
 			nodes = append(nodes, node)
 		}
 	}
 	for _, name := range names {
-		if edge := s.fleet.Load().findEdge(name); edge != nil && edge.isUsable() && !edge.isStale(channel) {
+		switch edge := edges.findEdge(name); {
+		case edge == nil || !edge.isUsable() || edge.isStale(channel) || edges.isUnreachableFromWriter(edge, channel):
+		case edges.isNear(edge.node, location) || !edges.hasSpareCapacityInRegion || edges.isCutOff:
 			addNode(*edge.node)
+		default:
+			remoteNodes = append(remoteNodes, *edge.node)
 		}
 	}
-	if len(nodes) < pathwayCount {
+	if len(nodes) == pathwayCount && len(remoteNodes) > 0 {
+		addNode(remoteNodes[0])
+	}
+	if len(nodes) < pathwayCount || len(nodes) == pathwayCount && len(edges.regions) > 1 && nodes[0].Region == nodes[1].Region {
 		for _, node := range s.selectEdges(now, channel, location) {
 			addNode(node)
 		}

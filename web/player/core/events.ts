@@ -5,7 +5,8 @@ import { closeConnection, refusalDelay, releaseConnection } from "./connection.j
 import { getSilenceDeadline, limitBackoff, recordContact, recordEdgeFailure, restartBackoff, routerAttemptPeriod, scheduleRetry } from "./failover.js";
 import { abandonMigration, handleUnavailableEdge } from "./migration.js";
 import { isOnCDN, recordCDNMediaRefusal, recordCDNRefusal, translateCDNRefusal } from "./pathway.js";
-import { truncateQueue } from "./queue.js";
+import { getSegmentStart } from "./position.js";
+import { findFirstOutstanding, jumpTo, truncateQueue } from "./queue.js";
 import { type Connection, type Entry, type JoinedSession, type Reload, routerIndex, type Session } from "./state.js";
 import { type Duration, second } from "./time.js";
 
@@ -54,15 +55,24 @@ export function recordDisconnection(session: Session, now: Duration, connection:
   scheduleRetry(session, now);
 }
 
-export function handlePlaylistRefusal(session: Session, now: Duration, { connection, requestTime }: Reload, refusal: Refusal): void {
+export function handlePlaylistRefusal(session: Session, now: Duration, { connection, requestTime, rung }: Reload, refusal: Refusal): void {
   const { failover } = session;
   connection.retryTime = requestTime + 2 * refusalDelay;
   if (isOnCDN(session, connection)) {
     refusal = translateCDNRefusal(refusal);
     recordCDNRefusal(session, now, connection, requestTime);
   }
-  session.refusalStatus = refusal.status;
   recordContact(session, now, connection);
+  if (refusal.reason === "rung-shed" && rung) {
+    // The lowest rung's playlist has the edge's bitrate ceiling.
+    session.hasShedRung = true;
+    session.bitrateCeiling = 1;
+    connection.retryTime = 0;
+    const outstanding = findFirstOutstanding(session);
+    if (outstanding && outstanding.rung >= rung) jumpTo(session, getSegmentStart(outstanding.part.position));
+    return;
+  }
+  session.refusalStatus = refusal.status;
   if (refusal.status === statusUnavailable && connection === session.active) {
     failover.isSourceLate = refusal.reason === "not-ready";
     const overloadDelay = refusal.reason === "overloaded" ? Math.min(++failover.overloadCount * second, maxOverloadDelay) : 0;

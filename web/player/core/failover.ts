@@ -10,6 +10,9 @@ const maxConnectionCount = 4;
 export const routerAttemptPeriod = 4;
 /** The index in a rotation of the attempt on the current edge. */
 const primaryRotation = 2;
+/** The primary and the backup. A further edge is in another region, and is attempted after remoteDelay and a handshake's time unless one of the two has answered. */
+export const nearEdgeCount = 2;
+const remoteDelay = 300 * millisecond;
 /** Other connections are attempted every attemptInterval after one round trip plus silenceTimeout without a byte. */
 export const silenceTimeout = 650 * millisecond;
 const attemptInterval = second;
@@ -56,8 +59,8 @@ export function isStale(session: Session, now: Duration): boolean {
 }
 
 /**
- * Connects to the next server in the order backup, primary, backup, router. Until the current edge is known to have
- * failed, each attempt on the backup races one on the current edge.
+ * Connects to the next server in the order backup, primary, backup, router; or backup, remote edge, primary, router.
+ * Until the current edge is known to have failed, each attempt on the backup races one on the current edge.
  */
 export function startAttempt(session: Session, now: Duration): void {
   const { failover, multivariant: { edges } } = session;
@@ -65,19 +68,30 @@ export function startAttempt(session: Session, now: Duration): void {
   failover.unreachedCount++;
   failover.rotation = (failover.rotation + 1) % routerAttemptPeriod;
   if (isStale(session, now) || failover.contactCount >= routerAttemptPeriod) recordEdgeFailure(session);
-  // The backup is no better than the primary, which still answers.
-  if (failover.rotation > 1 && isStale(session, now)) failover.rotation = 0;
+  const hasRemoteEdge = edges.length > nearEdgeCount;
+  // The other edges are no better than the primary, which still answers.
+  if (failover.rotation > (hasRemoteEdge && !failover.isSourceLate ? nearEdgeCount : 1) && isStale(session, now)) failover.rotation = 0;
   if (failover.isEdgeUnreached && now < failover.routerRetryTime) {
     failover.unreachedCount = 0;
-    failover.rotation ||= primaryRotation;
+    failover.rotation ||= hasRemoteEdge ? 1 : primaryRotation;
   }
-  const edgeIndex = edges.length && failover.rotation ? (failover.firstEdgeIndex + failover.rotation) % edges.length : routerIndex;
+  const edgeIndex = selectAttemptedEdge(failover, edges.length);
   if (failover.attemptCount === 1 && reuseConnection(session, now, edgeIndex)) return;
-  if (isDelayedBackup(session, edgeIndex) && !isDuplicate(session, now, failover.firstEdgeIndex)) {
+  if (isDelayedBackup(session, edgeIndex) && edgeIndex < nearEdgeCount && !isDuplicate(session, now, failover.firstEdgeIndex)) {
     openConnection(session, now, failover.firstEdgeIndex);
   }
   if (isDuplicate(session, now, edgeIndex)) scheduleAttempt(session, now, attemptInterval);
   else openConnection(session, now, edgeIndex);
+  if (hasRemoteEdge && failover.attemptCount === 1 && !isStale(session, now)) {
+    failover.nextAttemptTime = Math.min(failover.nextAttemptTime, now + remoteDelay + 2 * session.roundTrip.minimum);
+  }
+}
+
+/** Returns the index of the server whose turn it is in the rotation. */
+function selectAttemptedEdge({ rotation, firstEdgeIndex }: Failover, edgeCount: number): number {
+  if (!edgeCount || !rotation) return routerIndex;
+  if (edgeCount <= nearEdgeCount) return (firstEdgeIndex + rotation) % edgeCount;
+  return rotation > nearEdgeCount ? firstEdgeIndex : rotation <= firstEdgeIndex ? rotation - 1 : rotation;
 }
 
 /**
@@ -127,6 +141,7 @@ export function recordConnected(session: Session, now: Duration, connection: Con
 export function recordContact(session: Session, now: Duration, connection: Connection): void {
   const { active, failover, migration } = session;
   if (connection.isReached) return;
+  const isOnlyRemoteReached = isDelayedBackup(session, connection.edgeIndex) && connection.edgeIndex >= nearEdgeCount && failover.unreachedCount > 1;
   connection.isReached = true;
   failover.unreachedCount = 0;
   if (connection.edgeIndex !== routerIndex) failover.isEdgeUnreached = false;
@@ -136,7 +151,8 @@ export function recordContact(session: Session, now: Duration, connection: Conne
     failover.contactCount++;
     if (active && connection !== active && connection.id !== migration.connection) session.retryBudget.spend();
   }
-  scheduleAttempt(session, now, silenceTimeout + session.roundTrip.minimum);
+  // When the remote edge answers, the viewer's link may just have returned, so the current edge gets another attempt first.
+  scheduleAttempt(session, now, isOnlyRemoteReached ? 0 : silenceTimeout + session.roundTrip.minimum);
 }
 
 /** Reports that a whole rotation of attempts has reached no server. */

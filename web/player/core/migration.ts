@@ -3,8 +3,8 @@
 
 import { RungSelector } from "./abr/selector.js";
 import { activateConnection, addJitter, closeConnection, findConnection, migrationInterval } from "./connection.js";
-import { endFailover, openConnection, recordEdgeFailure, staleTimeout } from "./failover.js";
-import { type Connection, Migration, type Session } from "./state.js";
+import { endFailover, nearEdgeCount, openConnection, recordEdgeFailure, staleTimeout } from "./failover.js";
+import { type Connection, Migration, routerIndex, type Session } from "./state.js";
 import { type Duration, millisecond } from "./time.js";
 
 const maxAttemptCount = 3;
@@ -40,7 +40,7 @@ function isEdgeSlow(session: Session): boolean {
 
 /** Schedules a move to the next edge, or brings forward one that is scheduled. */
 export function leaveEdge(session: Session, { edgeIndex }: Connection, startTime: Duration, needsLead: boolean): void {
-  const nextIndex = (edgeIndex + 1) % session.multivariant.edges.length;
+  const nextIndex = (edgeIndex + 1) % Math.min(session.multivariant.edges.length, nearEdgeCount);
   session.migration.needsLead = needsLead;
   if (nextIndex !== edgeIndex && !findConnection(session, session.migration.connection)) {
     session.migration = new Migration(nextIndex, startTime, needsLead);
@@ -84,6 +84,8 @@ export function maintainMigration(session: Session, now: Duration): void {
   openConnection(session, now, migration.preferredIndex);
   migration.connection = session.player.lastConnectionID;
   migration.attemptCount++;
+  // Either edge is nearer than the current one.
+  if (session.failover.firstEdgeIndex >= nearEdgeCount && migration.preferredIndex !== routerIndex) migration.preferredIndex = (migration.preferredIndex + 1) % nearEdgeCount;
   session.retryBudget.spend();
   migration.startTime = now + addJitter(session, migrationInterval * 2 ** migration.attemptCount);
   if (migration.attemptCount === maxAttemptCount || migration.needsLead) abandonMigration(session);

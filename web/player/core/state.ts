@@ -239,6 +239,8 @@ export class Session {
   retryBudget = new RetryBudget();
   reloads: Reload[] = [];
   bitrateCeiling = Infinity;
+  /** Reports that an edge has refused the playlist of a rung above its ceiling. */
+  hasShedRung = false;
   refusalStatus = 0;
   roundTrip = new RoundTripEstimator();
   /** Describes the last part. recentLinkRate leaves out the wait for its first byte, which may be a long round trip. */
