@@ -144,7 +144,7 @@ func TestFullSpoolGivesAMarkedGapWhileTheChannelPlays(t *testing.T) {
 	require.NoError(t, err)
 	defer server.Close()
 	setCredentials(t)
-	cluster := startCluster(t, server.ArchiveURL, launcher.NodeFlags{topology.RoleArchiver: {"--spool-mib=6"}})
+	cluster := startCluster(t, server.ArchiveURL, launcher.NodeFlags{topology.RoleArchiver: {"--spool-mib=6"}, topology.RoleOrigin: {"--spool-mib=1"}})
 	endFault := server.StartFault(s3server.Refusal)
 	harness.StartChannel(t, cluster, "shop")
 	archivers := cluster.ListNodes(topology.RoleArchiver)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -32,26 +33,19 @@ func (r *archiverRole) setUp(node *Node) error {
 	if node.archive == nil {
 		return errors.New("--archive-url is required")
 	}
-	spool, freeSize, err := openSpool(node.config.dataDirectory)
+	spool, measureLimit, err := openSpool(node.config.dataDirectory, r.spoolMiB, 2)
 	if err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
 	channels, broadcasts := metadata.NewChannels(node.etcd), replication.NewBroadcasts(node.etcd)
 	node.addCache(channels)
 	node.addCache(broadcasts)
-	describeChannel := func(entry metadata.Entry[metadata.Channel]) archive.Channel {
-		return archive.Channel{ID: entry.Value.ID, Name: entry.Key, Settings: entry.Value.Settings.RecordingSettings}
-	}
+	// The archiver keeps the payloads that it needs, so the windows keep only the newest.
+	tree := node.addFanout(fanout.Config{MemoryBudget: 1})
 	recorder, err := archiver.New(node.ctx, archiver.Config{
 		Self: node.self, Directory: node.directory, Archive: node.archive, Spool: spool, Logger: node.logger, Registerer: node.registry,
-		MeasureSpoolLimit: func(spooledSize int64) int64 {
-			if r.spoolMiB > 0 {
-				return int64(r.spoolMiB) << 20
-			}
-			return (freeSize + spooledSize) / 2
-		},
-		// The archiver keeps the payloads that it needs, so the windows keep only the newest.
-		Watch: node.addFanout(fanout.Config{MemoryBudget: 1}).Watch,
+		MeasureSpoolLimit: measureLimit, Watch: tree.Watch, ListSubscriptions: tree.ListChannels, Dialer: node.peerDialer,
+		ListOrigins: func() []topology.Node { return node.directory.ListNodes(topology.RoleOrigin) },
 		ListBroadcasts: func() (listed []archiver.Broadcast) {
 			for _, entry := range broadcasts.ListCached() {
 				listed = append(listed, archiver.Broadcast{ChannelName: entry.Key, Region: entry.Value.Region})
@@ -76,16 +70,37 @@ func (r *archiverRole) setUp(node *Node) error {
 	return nil
 }
 
-func openSpool(directory string) (spool objectstore.Store, freeSize int64, err error) {
+func describeChannel(entry metadata.Entry[metadata.Channel]) archive.Channel {
+	return archive.Channel{ID: entry.Value.ID, Name: entry.Key, Settings: entry.Value.Settings.RecordingSettings}
+}
+
+// openSpool returns a spool whose limit is limitMiB or, if that is 0, the space that is available to it divided by defaultDivisor.
+func openSpool(directory string, limitMiB uint32, defaultDivisor int64) (spool objectstore.Store, measureLimit func(spooledSize int64) int64, err error) {
 	if directory, err = filepath.Abs(directory); err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	var usage syscall.Statfs_t
 	if err := errors.Join(os.MkdirAll(directory, 0o700), syscall.Statfs(directory, &usage)); err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	spool, err = objectstore.Open(objectstore.FormatDirectoryURL(directory))
-	return spool, int64(usage.Bavail * uint64(usage.Bsize)), err
+	return spool, func(spooledSize int64) int64 {
+		return cmp.Or(int64(limitMiB)<<20, (int64(usage.Bavail*uint64(usage.Bsize))+spooledSize)/defaultDivisor)
+	}, err
+}
+
+// addOriginSpool makes an origin keep what no archiver has. config lacks only what the node itself supplies.
+func (n *Node) addOriginSpool(limitMiB uint32, config archiver.OriginSpoolConfig) (err error) {
+	if config.Files, config.MeasureLimit, err = openSpool(n.config.dataDirectory, limitMiB, 4); err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
+	config.Logger, config.Registerer = n.logger, n.registry
+	spool, err := archiver.NewOriginSpool(n.ctx, config)
+	if err == nil {
+		spool.RegisterServices(n.peerServer)
+		n.addTask(spool.Run)
+	}
+	return err
 }
 
 // collectAudienceReports subscribes to the nodes that count viewers, and returns a function that lists their current reports.

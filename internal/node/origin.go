@@ -8,6 +8,8 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"vaselka/internal/archive"
+	"vaselka/internal/archive/archiver"
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/fanout"
@@ -22,12 +24,14 @@ type originRole struct {
 	idleTimeout     time.Duration
 	directEdgeLimit int
 	storeCapacity   int
+	spoolMiB        uint32
 }
 
 func (r *originRole) addFlags(flags *pflag.FlagSet) {
 	r.port.addFlags(flags, topology.RoleOrigin)
 	flags.DurationVar(&r.idleTimeout, "idle-timeout", packager.DefaultIdleTimeout, "time without frames after which a broadcast ends")
 	flags.IntVar(&r.storeCapacity, "store-capacity", replication.DefaultCapacity, "`number` of stored channels above which this origin takes no third copy; it starts half as many broadcasts")
+	flags.Uint32Var(&r.spoolMiB, "spool-mib", 0, "`size` of the media that may await an archiver in --data-dir (default: a quarter of the disk's free space)")
 	flags.IntVar(&r.directEdgeLimit, "direct-edge-limit", 2, "`number` of edges that receive a channel from its writer before relays take over")
 }
 
@@ -68,6 +72,15 @@ func (r *originRole) setUp(node *Node) error {
 		IdleTimeout:       r.idleTimeout, Logger: node.logger, Registerer: node.registry,
 	})
 	tree := node.addFanout(fanout.Config{Source: accessSource{logs, channels.Cached}, OnWatchedRungs: broadcasts.ObserveAudience, DirectEdgeLimit: r.directEdgeLimit})
+	if err := node.addOriginSpool(r.spoolMiB, archiver.OriginSpoolConfig{
+		Source: logs, ListChannels: tree.ListChannels, Watch: tree.Watch,
+		FindChannel: func(name string) archive.Channel { return describeChannel(channels.Cached(name)) },
+		GetAudience: func(name string) archiver.Audience {
+			return archiver.Audience{ViewerCount: broadcasts.GetViewerCount(name)}
+		},
+	}); err != nil {
+		return err
+	}
 	if acceptsHosts {
 		hosts, err := r.port.addServer(node, ingest.Config{Channels: channels, Origin: broadcasts, RecordRefusal: broadcasts.RecordRefusal})
 		if err != nil {

@@ -19,7 +19,11 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/transport/wait"
+	"vaselka/internal/transport/wire"
 )
+
+// resumeTimeout bounds the read that tells a new subscription which segments it need not fetch.
+const resumeTimeout = time.Second
 
 // Config holds the dependencies of an Archiver. No function blocks.
 type Config struct {
@@ -29,8 +33,12 @@ type Config struct {
 	// Spool is on the local disk. MeasureSpoolLimit returns the bytes that it may hold, given those that it has at the start.
 	Spool             objectstore.Store
 	MeasureSpoolLimit func(spooledSize int64) int64
-	// Watch is fanout.Node.Watch.
-	Watch func(channelName string, onChange func(fanout.View)) (cancel func())
+	// Watch is fanout.Node.Watch, and ListSubscriptions is fanout.Node.ListChannels.
+	Watch             func(channelName string, onChange func(fanout.View)) (cancel func())
+	ListSubscriptions func() []fanout.ChannelStatus
+	// ListOrigins and Dialer give access to each OriginSpool.
+	ListOrigins func() []topology.Node
+	Dialer      wire.Dialer
 	// ListBroadcasts returns the channels that have a writer.
 	ListBroadcasts func() []Broadcast
 	// FindChannel returns the ID 0 for a name that has no channel.
@@ -66,6 +74,12 @@ type Archiver struct {
 	isStandby atomic.Pointer[map[uint64]bool]
 	// hasNewReview tells the janitor that an upload has scheduled a review.
 	hasNewReview atomic.Bool
+	// recorders maps a channel name to its *recorder, and reports an origin's name to the coverage of its channels.
+	recorders sync.Map
+	reports   atomic.Pointer[map[string][]channelCoverage]
+
+	assignerMutex sync.Mutex
+	assigner      assigner
 
 	mutex     sync.Mutex
 	uploaders map[archive.RecordingID]*uploader
@@ -104,16 +118,18 @@ func (a *Archiver) Run(ctx context.Context) {
 	}
 	a.loaded = nil
 	a.tasks.Go(func() { (&janitor{Archiver: a, applied: map[uint64]archive.Channel{}}).run(ctx) })
-	assignments, stops := new(assigner), map[string]context.CancelCauseFunc{}
+	a.updateAssigner()
+	a.tasks.Go(func() { a.followOrigins(ctx) })
+	stops := map[string]context.CancelCauseFunc{}
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, pollInterval) {
-		assignments.setNodes(a.Self, a.Directory.ListNodes(topology.RoleArchiver))
+		a.updateAssigner()
 		isAssigned, isStandby := map[string]bool{}, map[uint64]bool{}
 		for _, broadcast := range a.ListBroadcasts() {
 			name, channelID := broadcast.ChannelName, a.FindChannel(broadcast.ChannelName).ID
 			if isAssigned[name] = channelID == 0; isAssigned[name] {
 				continue // The recorder of a deleted channel continues to the broadcast's end.
 			}
-			if assigned := assignments.assign(channelID, broadcast.Region); assigned != unassigned {
+			if assigned := a.assign(channelID, broadcast.Region); assigned != unassigned {
 				if isAssigned[name], isStandby[channelID] = true, assigned == standby; stops[name] == nil {
 					recorderContext, stop := context.WithCancelCause(ctx)
 					stops[name] = stop
@@ -147,4 +163,61 @@ func (a *Archiver) Drain(ctx context.Context) {
 func (a *Archiver) isPrimary(channelID uint64) bool {
 	isStandby, isAssigned := (*a.isStandby.Load())[channelID]
 	return isAssigned && !isStandby
+}
+
+// recordChannel runs until ctx ends.
+func (a *Archiver) recordChannel(ctx context.Context, name string) {
+	r := newRecorder(name, a, recorderConfig{a.FindChannel, a.GetAudience, a.metrics.droppedSegmentCount})
+	a.recorders.Store(name, r)
+	defer a.recorders.CompareAndDelete(name, r)
+	r.run(ctx, a.Watch(name, r.handleView))
+}
+
+func (a *Archiver) selectStoredSegments(ctx context.Context, segments []takenSegment) (stored []takenSegment) {
+	ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
+	defer cancel()
+	var recording *archive.Recording
+	for index, segment := range segments {
+		descriptor := segment.Describe()
+		if index == 0 || segment.id != segments[index-1].id {
+			recording, _ = a.Archive.ReadRecording(ctx, segment.id) // Without it, segments are fetched that the upload then skips.
+		}
+		isStored := a.isSpooled(segment.id, descriptor)
+		if !isStored && recording != nil {
+			isNeeded, err := recording.NeedsSegment(ctx, descriptor)
+			isStored = !isNeeded && err == nil
+		}
+		if isStored {
+			stored = append(stored, segment)
+		}
+	}
+	return stored
+}
+
+// storeChunk moves a chunk to the archive, or else to the spool.
+func (a *Archiver) storeChunk(ctx context.Context, flushed *chunk) (hasMedia bool) {
+	if a.isPrimary(flushed.Channel.ID) && a.uploadFromMemory(ctx, flushed) {
+		return true
+	}
+	entry, err := a.spool.writeChunkOrHeaders(ctx, flushed)
+	if err != nil {
+		a.metrics.droppedSegmentCount.Add(float64(len(flushed.Segments)))
+		a.warn("segments were not spooled, and are missing unless another node has them", "channel", flushed.Channel.Name, "error", err)
+	}
+	if entry != nil {
+		a.enqueueChunk(entry)
+	}
+	return err == nil
+}
+
+func (a *Archiver) assign(channelID uint64, region string) assignment {
+	a.assignerMutex.Lock()
+	defer a.assignerMutex.Unlock()
+	return a.assigner.assign(channelID, region)
+}
+
+func (a *Archiver) updateAssigner() {
+	a.assignerMutex.Lock()
+	defer a.assignerMutex.Unlock()
+	a.assigner.setNodes(a.Self, a.Directory.ListNodes(topology.RoleArchiver))
 }

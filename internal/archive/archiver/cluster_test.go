@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -21,10 +20,13 @@ import (
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 	"vaselka/internal/media/mediatest"
+	"vaselka/internal/transport/memnet"
+	"vaselka/internal/transport/wire"
 )
 
 const (
 	channelName     = "shop"
+	originName      = "origin"
 	testViewerCount = 10
 	// windowLength is 18 s of records, and keptPayloadCount the 2 s whose payloads an archiver's window keeps.
 	windowLength, keptPayloadCount = 90, 10
@@ -57,6 +59,9 @@ type testCluster struct {
 	spoolLimit int64
 	log        *mediatest.Log
 	tasks      sync.WaitGroup
+	// listOrigins and dialer reach a testOrigin.
+	listOrigins func() []topology.Node
+	dialer      wire.Dialer
 
 	mutex   sync.Mutex
 	channel archive.Channel
@@ -83,11 +88,12 @@ type testSubscription struct {
 }
 
 func runCluster(t *testing.T, nodeCount int, test func(c *testCluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	memnet.RunTest(t, func(t *testing.T) {
 		time.Sleep(time.Until(mediatest.StartDate))
 		c := &testCluster{
 			t: t, store: archivetest.NewMemoryStore(), spoolLimit: 1 << 30, log: mediatest.NewLog(testID.BroadcastID, 100),
 			channel: archive.Channel{ID: testID.ChannelID, Name: channelName}, subscriptions: map[*testSubscription]bool{},
+			listOrigins: func() []topology.Node { return nil },
 		}
 		for index := range nodeCount {
 			name := fmt.Sprint("archiver-", index)
@@ -146,6 +152,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		}
 		archiver, err := New(ctx, Config{
 			Self: node.Node, Directory: c, Archive: archive.New(store), Spool: spool, MeasureSpoolLimit: func(int64) int64 { return c.spoolLimit },
+			ListOrigins: c.listOrigins, ListSubscriptions: c.listChannels, Dialer: c.dialer,
 			Watch: c.watchChannel, ListBroadcasts: c.listBroadcasts, FindChannel: func(string) archive.Channel { return c.getChannel() },
 			ListChannels: func() ([]archive.Channel, bool) { return []archive.Channel{c.getChannel()}, true },
 			GetAudience:  func(string) Audience { return Audience{ViewerCount: testViewerCount} }, Logger: slog.New(slog.DiscardHandler),
@@ -182,8 +189,17 @@ func (c *testCluster) listBroadcasts() []Broadcast {
 	return []Broadcast{{ChannelName: channelName}}
 }
 
+func (c *testCluster) listChannels() []fanout.ChannelStatus {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return []fanout.ChannelStatus{{Name: channelName, Parent: originName, View: fanout.View{Window: c.getWriterWindow()}}}
+}
+
 // getWriterWindow starts with a part 0.
 func (c *testCluster) getWriterWindow() fanout.Window {
+	if c.isAbsent {
+		return nil
+	}
 	start := max(len(c.records)-windowLength, 0)
 	for start > 0 && c.records[start].Part != 0 {
 		start--

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"vaselka/internal/archive"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
@@ -15,24 +17,39 @@ import (
 const (
 	// stallTimeout is how long a chunk waits for its next segment beyond that segment's target duration.
 	stallTimeout = time.Second
-	// resumeTimeout bounds the read that tells a new subscription which segments it need not fetch.
-	resumeTimeout = time.Second
-	pollInterval  = 500 * time.Millisecond
+	pollInterval = 500 * time.Millisecond
 )
 
 // errBroadcastGone ends a recorder whose unfinished segment will get no further part.
 var errBroadcastGone = errors.New("the channel has no writer")
 
-// recorder moves the segments of one channel name from the fan-out tree to the spool.
-type recorder struct {
-	*Archiver
-	name string
-	wake chan struct{}
+// destination takes the chunks of a recorder.
+type destination interface {
+	// selectStoredSegments returns those of segments that need not be recorded. It may modify the slice.
+	selectStoredSegments(ctx context.Context, segments []takenSegment) []takenSegment
+	// storeChunk reports whether it has stored the media too.
+	storeChunk(ctx context.Context, flushed *chunk) (hasMedia bool)
+}
 
-	// mutex guards view and assembler, which the tree's callback uses.
+// recorderConfig has the functions of Config that a recorder needs.
+type recorderConfig struct {
+	FindChannel         func(channelName string) archive.Channel
+	GetAudience         func(channelName string) Audience
+	droppedSegmentCount prometheus.Counter
+}
+
+// recorder moves the segments of one channel name from the fan-out tree to a destination.
+type recorder struct {
+	recorderConfig
+	name        string
+	destination destination
+	wake        chan struct{}
+
+	// mutex guards view and assembler, which the tree's callback uses, and stored.
 	mutex     sync.Mutex
 	view      fanout.View
 	assembler *assembler
+	stored    coverage
 
 	// channel has the newest known settings, which outlast the channel's deletion.
 	channel    archive.Channel
@@ -43,10 +60,18 @@ type recorder struct {
 	selectedRungs *[2]media.RungSet
 }
 
-// recordChannel runs until ctx ends.
-func (a *Archiver) recordChannel(ctx context.Context, name string) {
-	r := &recorder{Archiver: a, name: name, wake: make(chan struct{}, 1), assembler: newAssembler()}
-	stopWatching := a.Watch(name, r.handleView)
+func newRecorder(name string, destination destination, config recorderConfig) *recorder {
+	return &recorder{recorderConfig: config, name: name, destination: destination, wake: make(chan struct{}, 1), assembler: newAssembler()}
+}
+
+func (r *recorder) getCoverage() coverage {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.stored
+}
+
+// run returns when ctx has ended. stopWatching ends the calls of handleView.
+func (r *recorder) run(ctx context.Context, stopWatching func()) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -123,7 +148,7 @@ func (r *recorder) takeSegments(ctx context.Context) {
 			r.flushChunk(ctx)
 		}
 		if segment.IsMediaLost {
-			r.metrics.droppedSegmentCount.Inc()
+			r.droppedSegmentCount.Inc()
 		}
 		segment.Usage = measureUsage(segment.Records, r.GetAudience(r.name))
 		r.open.Channel, r.open.broadcastID = r.findChannel(segment.id.ChannelID), segment.id.BroadcastID
@@ -142,46 +167,25 @@ func (r *recorder) skipStoredSegments(ctx context.Context) bool {
 	r.mutex.Lock()
 	segments := r.assembler.listPending()
 	r.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
-	defer cancel()
-	var recording *archive.Recording
-	for index, segment := range segments {
-		descriptor := segment.Describe()
-		if index == 0 || segment.id != segments[index-1].id {
-			recording, _ = r.Archive.ReadRecording(ctx, segment.id) // Without it, segments are fetched that the upload then skips.
-		}
-		isStored := r.isSpooled(segment.id, descriptor)
-		if !isStored && recording != nil {
-			isNeeded, err := recording.NeedsSegment(ctx, descriptor)
-			isStored = !isNeeded && err == nil
-		}
-		if isStored {
-			r.mutex.Lock()
-			r.assembler.markStored(descriptor)
-			r.mutex.Unlock()
-		}
-	}
 	r.hasResumed = len(segments) > 0
+	segments = r.destination.selectStoredSegments(ctx, segments)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, segment := range segments {
+		r.assembler.markStored(segment.Describe())
+		r.stored = r.stored.withSegment(segment.Describe())
+	}
 	return r.hasResumed
 }
 
-// flushChunk moves the open chunk to the archive or else to the spool, without its media if that does not fit.
 func (r *recorder) flushChunk(ctx context.Context) {
-	if len(r.open.Segments) == 0 {
-		return
-	}
 	flushed := r.open
-	r.open = chunk{}
-	if r.isPrimary(flushed.Channel.ID) && r.uploadFromMemory(ctx, &flushed) {
+	if r.open = (chunk{}); len(flushed.Segments) == 0 || !r.destination.storeChunk(ctx, &flushed) {
 		return
 	}
-	entry, err := r.spool.writeChunk(ctx, &flushed)
-	if err != nil {
-		r.metrics.droppedSegmentCount.Add(float64(len(flushed.Segments)))
-		r.warn("segments were not spooled, and are missing unless another archiver has them", "channel", r.name, "error", err)
-		entry, err = r.spool.writeChunk(ctx, flushed.withoutMedia())
-	}
-	if err == nil {
-		r.enqueueChunk(entry)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, segment := range flushed.Segments {
+		r.stored = r.stored.withSegment(segment.Describe())
 	}
 }

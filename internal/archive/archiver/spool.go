@@ -1,12 +1,14 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -65,16 +67,31 @@ func newSpoolEntry(key string, headerSize, size int, described *chunk) *spoolEnt
 
 // writeChunk returns once the chunk is synced.
 func (s *spool) writeChunk(ctx context.Context, written *chunk) (*spoolEntry, error) {
-	slices, size := written.encode()
+	content, size := written.encode()
 	entry, err := newSpoolEntry(fmt.Sprintf("%s%016x", spoolPrefix, rand.Uint64()), size-written.measurePayloads(), size, written), errSpoolFull
 	if s.addSize(entry, 1) {
-		err = s.files.Put(ctx, entry.key, slices...)
+		err = s.files.Put(ctx, entry.key, content...)
 	}
 	if err != nil {
 		s.addSize(entry, -1)
 		return nil, err
 	}
 	return entry, nil
+}
+
+// writeChunkOrHeaders returns an error if the media was not written. The entry is then that of the headers alone, or nil.
+func (s *spool) writeChunkOrHeaders(ctx context.Context, written *chunk) (*spoolEntry, error) {
+	entry, err := s.writeChunk(ctx, written)
+	if err != nil {
+		entry, _ = s.writeChunk(ctx, written.withoutMedia()) // The first error names the cause.
+	}
+	return entry, err
+}
+
+// insertEntry keeps queue sorted by sequence number.
+func insertEntry(queue []*spoolEntry, entry *spoolEntry) []*spoolEntry {
+	index, _ := slices.BinarySearchFunc(queue, entry, func(a, b *spoolEntry) int { return cmp.Compare(a.segments[0].Sequence, b.segments[0].Sequence) })
+	return slices.Insert(queue, index, entry)
 }
 
 // readStart fills buffer from the start of a file.

@@ -1,10 +1,10 @@
 package archiver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -40,6 +40,8 @@ type uploader struct {
 	wake chan struct{}
 	// queue is sorted by sequence number, and guarded by Archiver.mutex.
 	queue []*spoolEntry
+	// collectedAt is nil, or when an origin last supplied a chunk.
+	collectedAt atomic.Pointer[time.Time]
 
 	// recording is nil if it must be read. readAt is when it was last known to be current.
 	recording *archive.Recording
@@ -77,8 +79,7 @@ func (a *Archiver) enqueueChunk(entry *spoolEntry) (u *uploader, queueLength int
 		a.uploaders[entry.id] = u
 		a.tasks.Go(func() { u.run(a.ctx) })
 	}
-	index, _ := slices.BinarySearchFunc(u.queue, entry, func(a, b *spoolEntry) int { return cmp.Compare(a.segments[0].Sequence, b.segments[0].Sequence) })
-	u.queue = slices.Insert(u.queue, index, entry)
+	u.queue = insertEntry(u.queue, entry)
 	signal(u.wake)
 	return u, len(u.queue)
 }
@@ -166,6 +167,9 @@ func (u *uploader) advance(ctx context.Context, entry *spoolEntry, hasEnd bool) 
 	var delay time.Duration
 	switch {
 	case u.recording.WouldMarkGap(*needed):
+		if collectedAt := u.collectedAt.Load(); collectedAt != nil && collectedAt.After(u.progressAt) {
+			u.progressAt = *collectedAt
+		}
 		delay = gapDelay
 	case needed.Sequence < u.recording.GetEndSequence() || u.isPrimary(u.id.ChannelID):
 	case u.isSubstitute:

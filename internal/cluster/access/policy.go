@@ -53,7 +53,7 @@ var policy = map[topology.Role]struct {
 	},
 	archiver: {
 		metadata.Permissions{ReadTables: []string{"nodes", "roster/origin", "broadcasts", "channels"}},
-		services{"fanout-media": {origin}, "fanout-barrier": {origin}, "status": {edge, router}},
+		services{"fanout-media": {origin}, "fanout-barrier": {origin}, "origin-spool": {origin}, "status": {edge, router}},
 	},
 }
 

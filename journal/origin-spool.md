@@ -1,0 +1,41 @@
+# Origins keep what no archiver has
+
+## Problem
+
+An archiver catches up from the live window. After a stop of the whole cluster, a new timeline displaces the old one at once, and its records expire 17 s later.
+With archivers that started 30 s after the origins, 4 of 230 listed segments were absent from the recording. P6 had that as an assumption, which no operator can ensure
+after a power loss. The live window must not grow, and no commit may wait.
+
+## Options
+
+| Option | Finding |
+|---|---|
+| Stores keep their files until an archiver confirms | On paper. A file mixes all channels, so one unconfirmed channel retains three copies of everything. Files also hold uncommitted records, and the log state that tells them apart forgets old generations. Without recycled files, each sync needs a journal commit, which delays commits. |
+| The writer's window grows while archivers are away | On paper. It lengthens every takeover's history and repair, and an ended broadcast's window is released anyway. |
+| Origins upload to the store | On paper. Every origin would need the store's credentials, and still a spool for its outages. |
+| **The writer runs an archiver's recorder into a spool, and an archiver collects the files** | Built. It reads only what was listed, reuses the assembler and the spool's format, and changes nothing in the log. |
+
+The price is that such a segment has one copy. Losing it takes the writer's disk and both archivers at once, and it is then a marked gap.
+
+## Decisions
+
+**Archivers report records, not their presence.** A subscription does not show that a spool has room, or that a catch-up will finish in time. Each archiver sends each writer, once a second,
+the ranges of record indexes that it has spooled or uploaded. The report is stateless, so a new writer needs no handover. It also covers a case that was not asked for: with both archivers'
+spools full, the origin keeps the rest, and the gap is filled later.
+
+**7 s.** A healthy archiver needs up to 3 s for a chunk, 1 s for its upload and 1 s for the report. A lost timeline leaves 17 s, of which the origin needs some to fetch payloads from
+the stores. A false alarm costs one write, since a recording takes each segment once.
+
+**A marker file says that the cluster records.** Origins have no `--archive-url`, and after a stop of all nodes no archiver is registered. A flag would make the safe behaviour
+optional. Without the marker, a cluster that never records would write every channel a fourth time. An origin with an empty disk keeps nothing until it has met an archiver.
+
+**A barrier names the channel.** The writer's window can start with the records of a deleted channel of the same name. The recorder gets only the records between the first sequence
+number of a barrier's answer and the window's end before that barrier.
+
+**One archiver collects a channel.** With alternate chunks in two spools, each would wait 20 s for the other before it marked a gap.
+
+## Evidence
+
+In virtual time, archivers start 5 s to 10 minutes after a power loss, or an hour after the show's end: no segment is missing, and none is marked as missing in between.
+With the timeout raised to 7,000 s, those tests fail. While archivers report, also with a hanging store, the origin's spool gets no request.
+On a running cluster, all origins were killed and the archivers started 40 s after them; the replay had every listed segment, with the same bytes.
