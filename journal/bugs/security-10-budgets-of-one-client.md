@@ -70,3 +70,8 @@ Nobody is blocked, so selecting a real host costs it nothing. The table counts h
 **Still open.** The last row. Forged addresses cannot be told from new hosts at all, because a first handshake has no key, and only its answer tests the address.
 
 **Tests.** `TestOnlyAFloodIsSampled` and `TestFloodingPortDoesNotDisplaceAnotherPortOfItsAddress` in `internal/ingest/srt`.
+
+## A named viewer
+
+A token's `viewer_id` tells the two runs above apart, so [its connections share a budget](../takedown-and-revocation.md#the-budget). The row stays for public
+channels and for tokens without the claim.
