@@ -67,7 +67,7 @@ func (s *Server) publishRequest(ctx context.Context, stream *adapterConn, reques
 	if request.Method != http.MethodPut && request.Method != http.MethodPost {
 		return native.NewRefusal(native.ReasonInvalidInput, "method is %.20q, expected PUT or POST on the ingest port", request.Method)
 	}
-	encoder, refusal := s.authenticate(ctx, stream.client, parseCredentials(request.URL.Path))
+	encoder, refusal := s.authenticate(ctx, stream.client, parseCredentials(request.URL.Path+"?"+request.URL.RawQuery))
 	if refusal != nil {
 		return refusal
 	}

@@ -13,7 +13,7 @@ func (s *Server) serveRTMP(ctx context.Context, stream *adapterConn) {
 		return
 	}
 	defer stream.linger()
-	encoder, refusal := s.authenticate(ctx, stream.client, parseCredentials(conn.Path))
+	encoder, refusal := s.authenticate(ctx, stream.client, parseCredentials(conn.Path+"?"+conn.Query))
 	if refusal == nil && conn.StartPublish() == nil {
 		err := s.publishHost(ctx, &host{
 			encoder: encoder, protocol: "rtmp", source: conn, interrupt: stream.interruptRead, openTime: stream.openTime,

@@ -93,7 +93,7 @@ func (s *Server) answerWHIPOffer(ctx context.Context, stream *adapterConn, reque
 	} else if response := checkContentType(request, sdpType); response != nil {
 		return response
 	}
-	presented := credentials{channel: request.URL.Query().Get("channel"), streamKey: readBearerToken(request)}
+	presented := credentials{channel: request.URL.Query().Get("channel"), streamKey: readBearerToken(request), query: request.URL.RawQuery}
 	identity, refusal := readIdentity(request)
 	if refusal != nil {
 		return buildRefusalResponse(refusal)
@@ -159,7 +159,7 @@ func (s *Server) answerWHIPEnd(ctx context.Context, stream *adapterConn, request
 	}
 	slot := s.sockets.add(stream.RemoteAddr(), func() { _ = stream.Close() })
 	defer slot.release()
-	presented := credentials{channel: request.URL.Query().Get("channel"), streamKey: readBearerToken(request)}
+	presented := credentials{channel: request.URL.Query().Get("channel"), streamKey: readBearerToken(request), query: request.URL.RawQuery}
 	encoder, refusal := s.authenticate(ctx, client{slot: slot, lacksRequiredTLS: stream.client.lacksRequiredTLS}, presented)
 	if refusal != nil {
 		return buildRefusalResponse(refusal)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -28,16 +29,34 @@ type Channels interface {
 // sharedApplicationNames stand in place of the channel in a server URL that all hosts share.
 var sharedApplicationNames = []string{"", "app", "live"}
 
-// credentials are the last two segments of an encoder's URL.
+// credentials are the last two segments of an encoder's URL, and its query.
 type credentials struct {
 	channel   string
 	streamKey string
+	query     string
+	// isBackup is set from query by authenticate.
+	isBackup bool
 }
 
 // parseCredentials ignores the white space that comes with a pasted key.
-func parseCredentials(path string) credentials {
+func parseCredentials(target string) credentials {
+	path, query, _ := strings.Cut(strings.TrimSpace(target), "?")
 	segments := strings.Split("/"+strings.Trim(strings.TrimSpace(path), "/"), "/")
-	return credentials{channel: segments[len(segments)-2], streamKey: strings.TrimSpace(segments[len(segments)-1])}
+	return credentials{channel: segments[len(segments)-2], streamKey: strings.TrimSpace(segments[len(segments)-1]), query: query}
+}
+
+// parseBackupParameter reports whether query declares a backup stream. It ignores other parameters, which some encoders add.
+func parseBackupParameter(query string) (isBackup bool, _ error) {
+	for parameter := range strings.SplitSeq(strings.ToLower(query), "&") {
+		if name, value, hasValue := strings.Cut(strings.TrimSpace(parameter), "="); name == "backup" {
+			parsed, err := strconv.ParseBool(value)
+			if hasValue && err != nil { // The message omits the value, which may hold a misplaced stream key.
+				return false, native.NewRefusal(native.ReasonInvalidInput, "the parameter backup has an unknown value, expected 1 or 0")
+			}
+			isBackup = isBackup || parsed || !hasValue
+		}
+	}
+	return isBackup, nil
 }
 
 // client is the remote end of a connection of any protocol.
@@ -60,7 +79,9 @@ func (s *Server) authenticate(ctx context.Context, remote client, presented cred
 }
 
 func (s *Server) checkCredentials(ctx context.Context, remote client, presented *credentials) (err error) {
-	switch {
+	switch presented.isBackup, err = parseBackupParameter(presented.query); {
+	case err != nil:
+		return err
 	case remote.lacksRequiredTLS:
 		return native.NewRefusal(native.ReasonUnauthorized, "the node requires TLS")
 	case s.drainContext.Err() != nil:

@@ -61,7 +61,7 @@ func TestConnectionsEndWithTheirKey(t *testing.T) {
 				var closedCount atomic.Int64
 				slot := server.sockets.add(&net.TCPAddr{}, func() { closedCount.Add(1) })
 				defer slot.release()
-				require.NoError(t, server.checkCredentials(t.Context(), client{slot: slot}, &credentials{"shop", "old"}))
+				require.NoError(t, server.checkCredentials(t.Context(), client{slot: slot}, &credentials{channel: "shop", streamKey: "old"}))
 				synctest.Wait()
 				storeEntry(test.next)
 				<-time.After(closeTimeout + 2*keyCheckInterval)

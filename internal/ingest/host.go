@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vaselka/internal/cluster/metadata"
@@ -41,6 +42,8 @@ type host struct {
 	// unread holds frames that ReadFrames returns again.
 	unread     []media.Frame
 	acceptance acceptance
+	// isStandby reports that the stream is not on the air, because the channel's other encoder is or should be.
+	isStandby atomic.Bool
 	// releaseHold, unless it is nil, releases the transcoding capacity that is held until the first keyframe.
 	releaseHold func()
 	// openTime is when the host connected, if that may be long before publishHost.
@@ -71,6 +74,7 @@ func (s *Server) publishHost(ctx context.Context, h *host) (err error) {
 	defer func() { s.reportSessionEnd(ctx, h, err) }()
 	h.getSettings = func() metadata.ChannelSettings { return s.Channels.Cached(h.encoder.channel).Value.Settings }
 	h.startTime = time.Now()
+	h.isStandby.Store(h.encoder.isBackup)
 	h.openTime = cmp.Or(h.openTime, h.startTime)
 	h.backlog = backlogReader{liveTime: h.openTime, pauses: &s.pauses}
 	h.nextEndSequence = s.startEndSequenceRead(ctx, h.encoder.channel, h.openTime)
@@ -173,12 +177,14 @@ func (h *host) buildReport() *status.Ingest {
 	return &report
 }
 
-// FillReport implements status.Source. Of a channel's hosts, it reports the one that the writer accepted last.
+// FillReport implements status.Source. Of a channel's hosts, it reports a standby, and the one that the writer accepted last.
 func (s *Server) FillReport(report *status.Report) {
 	selected := map[string]*host{}
 	for key := range s.hosts.Range {
 		h := key.(*host)
-		if other := selected[h.encoder.channel]; other == nil || h.acceptance.getAcceptedTime().After(other.acceptance.getAcceptedTime()) {
+		if h.isStandby.Load() {
+			report.UpdateChannel(h.encoder.channel, func(channel *status.Channel) { channel.StandbyIngest = h.buildReport() })
+		} else if other := selected[h.encoder.channel]; other == nil || h.acceptance.getAcceptedTime().After(other.acceptance.getAcceptedTime()) {
 			selected[h.encoder.channel] = h
 		}
 	}

@@ -34,7 +34,7 @@ type nativeHandler struct {
 
 func (h nativeHandler) ServeEncoder(ctx context.Context, encoder *native.EncoderConn) error {
 	s, hello := h.server, &encoder.Hello
-	accepted, refusal := s.authenticate(ctx, h.client, credentials{hello.Channel, hello.StreamKey})
+	accepted, refusal := s.authenticate(ctx, h.client, credentials{channel: hello.Channel, streamKey: hello.StreamKey})
 	if refusal != nil {
 		return refusal
 	}

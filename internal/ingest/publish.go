@@ -40,6 +40,7 @@ func (s *Server) buildPublisherConfig(encoder credentials) native.PublisherConfi
 	return native.PublisherConfig{
 		Channel:           encoder.channel,
 		StreamKey:         encoder.streamKey,
+		IsBackup:          encoder.isBackup,
 		HasDates:          true,
 		PeerDialer:        s.PeerDialer,
 		Logger:            s.Logger,
@@ -112,7 +113,9 @@ func (p *publishedStream) handleTick(now time.Time) error {
 	if p.publisher == nil {
 		return p.muxer.Tick(now)
 	}
-	p.host.acceptance.setAccepted(p.publisher.Statistics().Address != "", now)
+	statistics := p.publisher.Statistics()
+	p.host.acceptance.setAccepted(statistics.Address != "", now)
+	p.host.isStandby.Store(statistics.IsStandby || statistics.ConnectionCount == 0 && p.host.isStandby.Load())
 	if err := p.checkIsolation(); err != nil {
 		p.publisher.Abort() // Waiting for commits would only delay the host's move.
 		return err

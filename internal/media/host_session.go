@@ -23,6 +23,8 @@ type HostSession struct {
 	BootID       uint64          `json:"boot_id,string"`
 	IsIngestNode bool            `json:"ingest_node"`
 	EndCause     SessionEndCause `json:"end_cause,omitempty"`
+	// IsBackup reports that the host's encoder has declared a backup stream. Only the writer sets it.
+	IsBackup bool `json:"backup,omitempty"`
 }
 
 // VisitFields defines the session's encoding.
@@ -32,4 +34,5 @@ func (s *HostSession) VisitFields(f *codec.Fields) {
 	codec.Uint(f, 3, &s.BootID)
 	f.Bool(4, &s.IsIngestNode)
 	codec.Text(f, 5, &s.EndCause)
+	f.Bool(6, &s.IsBackup)
 }

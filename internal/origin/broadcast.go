@@ -67,6 +67,9 @@ type broadcast struct {
 	session       encoderSession
 	path          encoderPath
 	hostSession   media.HostSession
+	standby       standbySession
+	// progressTime is when the newest part was emitted or, if that is later, when its encoder reached this writer.
+	progressTime time.Time
 	// clusterDelayEndTime is the last time at which the cluster may have held the encoder's frames back.
 	clusterDelayEndTime time.Time
 	// streamKeyID names the key of the broadcast's newest encoder.
@@ -123,6 +126,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		authorizationChecks: make(chan struct{}, 1),
 		packager:            resumed,
 		path:                encoderPath{inputTime: now},
+		progressTime:        now,
 		streamKeyID:         cmp.Or(resumed.Progress().StreamKeyID, writer.StreamKeyID), // etcd may be behind the log.
 		source:              writer.Source,
 		committed:           resumed.Progress(),
@@ -182,6 +186,7 @@ func (b *broadcast) run() {
 			b.mutex.Lock()
 			defer b.mutex.Unlock()
 			b.refuseEncoder(native.GetRefusal(errBroadcastStopped))
+			b.refuseStandby(native.GetRefusal(errBroadcastStopped))
 			b.logger.Info("broadcast stopped", "cause", b.writer.Err())
 			b.isStopped = true
 			b.hasRoom.Broadcast()
@@ -195,6 +200,9 @@ func (b *broadcast) endEvent() {
 	defer b.mutex.Unlock()
 	now := b.time()
 	b.appendRecords(now)
+	if b.standby.conn != nil && b.isOver() {
+		b.refuseStandby(native.GetRefusal(errBroadcastStopped)) // Its next attempt gets ReasonEnded once etcd has the end.
+	}
 	// The deadline moves later with every part. Rearming only for an earlier one saves that timer operation.
 	if deadline := b.deadline(); !deadline.IsZero() && (b.armedDeadline.IsZero() || deadline.Before(b.armedDeadline)) {
 		duration := min(deadline.Sub(now), wait.Align(maxTimerDuration-wait.AlignmentInterval))
@@ -305,7 +313,9 @@ func (b *broadcast) appendRecords(readyTime time.Time) {
 		b.writer.SetSource(source)
 	}
 	for _, output := range b.packager.TakeOutputs() {
-		b.inheritHostSession()
+		if b.inheritHostSession(); output.Record.Kind == media.KindPart {
+			b.progressTime = readyTime
+		}
 		output.Record.IsHeldByCluster = readyTime.Add(-output.Record.SourceDelay).Before(b.clusterDelayEndTime)
 		if output.Record.HostSession = b.hostSession; len(b.uncommitted) == 0 {
 			b.health.setOldestUncommittedTime(readyTime)

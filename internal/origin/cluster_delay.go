@@ -47,7 +47,9 @@ func (b *broadcast) postponeLossIfHeld(now time.Time) bool {
 
 // handleStall runs repeatedly while the writer cannot commit. No encoder can connect in that time, so it is not the host's absence.
 func (b *broadcast) handleStall(now time.Time) {
-	b.refuseEncoder(native.NewRefusal(native.ReasonUnavailable, "the channel's writer cannot commit"))
+	refusal := native.NewRefusal(native.ReasonUnavailable, "the channel's writer cannot commit")
+	b.refuseEncoder(refusal)
+	b.refuseStandby(refusal)
 	if !b.packager.IsLossMarked() {
 		b.health.restartIntervals(now)
 	}

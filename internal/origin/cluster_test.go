@@ -148,6 +148,7 @@ type channel struct {
 	// dial is the dialer of the channel's hosts.
 	dial     func(context.Context, string) (net.Conn, error)
 	identity native.Identity
+	isBackup bool
 }
 
 func (c *cluster) createChannel(t *testing.T) *channel {
@@ -220,6 +221,7 @@ func (c *channel) startHost(firstNodeIndex int) *host {
 	h := &host{t: c.t, session: encoder.NewSession(c.name, rand.Uint64()|1, time.Now())}
 	config := native.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.Format(), SessionID: h.session.ID}
 	config.Format.Video, config.Dial, config.Identity = config.Format.Video[:1], c.dial, c.identity
+	config.IsBackup = c.isBackup
 	for offset := range c.cluster.nodes {
 		config.Addresses = append(config.Addresses, c.cluster.nodes[(firstNodeIndex+offset)%len(c.cluster.nodes)].IngestAddress)
 	}

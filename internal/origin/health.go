@@ -23,6 +23,7 @@ type health struct {
 	lastCommitDelay       time.Duration
 	oldestUncommittedTime time.Time
 	hostSession           media.HostSession
+	standby               standbySession
 	gapCount              int
 	sourceDelay           time.Duration
 }
@@ -42,6 +43,12 @@ func (h *health) setHostSession(session media.HostSession) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.hostSession = session
+}
+
+func (h *health) setStandby(standby standbySession) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.standby = standby
 }
 
 // restartIntervals omits the time without an encoder, whose cause is recorded separately.
@@ -96,6 +103,7 @@ func (h *health) buildReport(now time.Time) *status.Writer {
 	}
 	report := &status.Writer{
 		Session:                     h.hostSession,
+		Standby:                     h.standby.buildReport(now),
 		HasEncoder:                  h.hasEncoder,
 		FrameAgeSeconds:             frameAge.Seconds(),
 		LongestFrameIntervalSeconds: max(h.intervals.MeasureLongest(now), frameAge).Seconds(),

@@ -12,6 +12,8 @@ import (
 type metrics struct {
 	broadcastCount  prometheus.Gauge
 	forwardedCount  prometheus.Gauge
+	standbyCount    prometheus.Gauge
+	switchCount     prometheus.Counter
 	ingestBytes     prometheus.Counter
 	refusalCount    *prometheus.CounterVec
 	droppedCueCount prometheus.Counter
@@ -33,6 +35,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		broadcastCount:  newGauge("vaselka_origin_broadcasts", "Channels that this origin writes."),
 		forwardedCount:  newGauge("vaselka_origin_forwarded_encoders", "Encoders that this origin forwards to another."),
+		standbyCount:    newGauge("vaselka_origin_standby_encoders", "Encoders that stand by for the failure of their channel's other encoder."),
+		switchCount:     newCounter("vaselka_origin_encoder_switches_total", "Switches between a channel's primary and backup encoders."),
 		ingestBytes:     newCounter("vaselka_origin_ingest_bytes_total", "Frame bytes received for written channels."),
 		droppedCueCount: newCounter("vaselka_origin_dropped_cues_total", "Encoder cue marks above the rate limit."),
 		gapCount:        newCounter("vaselka_origin_gap_segments_total", "Committed gap segments."),

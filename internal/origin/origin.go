@@ -125,8 +125,12 @@ func (s *Service) FillReport(report *status.Report) {
 // ServeEncoder implements native.Handler.
 func (s *Service) ServeEncoder(ctx context.Context, encoder *native.EncoderConn) error {
 	err := s.routeEncoderWhenAdmitted(ctx, encoder)
-	if err != nil {
-		s.RecordRefusal(encoder.Hello.Channel, native.GetRefusal(err))
+	if err == nil {
+		return nil
+	}
+	// A backup that waits for its show asks repeatedly, and its host is not refused.
+	if refusal := native.GetRefusal(err); refusal.Reason != native.ReasonEnded || !isAwaitingBroadcast(&encoder.Hello) {
+		s.RecordRefusal(encoder.Hello.Channel, refusal)
 	}
 	return err
 }
@@ -149,7 +153,7 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 		Channel: name, ChannelID: channel.Value.ID, ChannelRevision: channel.Revision, ContinuesBroadcast: encoder.Hello.ContinuesBroadcast,
 		BroadcastID: encoder.Hello.BroadcastID, NextEndSequence: encoder.Hello.NextEndSequence, ConnectionAge: encoder.MeasureConnectionAge(),
 		MayFollowTimeout: encoder.MeasureConnectionAge() < s.config.IdleTimeout, StreamKeyIDs: keyIDs, IsEndRequest: encoder.Hello.IsEndRequest,
-		IsWaiting: isWaitingEncoder(&encoder.Hello),
+		IsWaiting: isWaitingEncoder(&encoder.Hello), IsJoinOnly: isAwaitingBroadcast(&encoder.Hello),
 	})
 	if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote && !encoder.IsForwarded {
 		s.metrics.forwardedCount.Inc()
@@ -177,8 +181,10 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 
 // isWaitingEncoder reports whether hello shows that no writer has accepted its encoder. One without an EncoderID cannot show that.
 func isWaitingEncoder(hello *native.Hello) bool {
-	return hello.EncoderID != 0 && hello.BroadcastID == 0 && hello.CommittedSequence == 0 && !hello.IsEndRequest
+	return hello.EncoderID != 0 && hello.BroadcastID == 0 && hello.CommittedSequence == 0 && !hello.IsEndRequest && !hello.IsBackup
 }
+
+func isAwaitingBroadcast(hello *native.Hello) bool { return hello.IsBackup && hello.BroadcastID == 0 }
 
 // RecordRefusal logs and counts the refusal of an encoder.
 func (s *Service) RecordRefusal(channel string, refusal *native.Refusal) {

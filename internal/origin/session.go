@@ -17,7 +17,8 @@ const (
 )
 
 var (
-	errReplaced = native.NewRefusal(native.ReasonBusy, "another encoder took the channel while this one was silent")
+	errReplaced    = native.NewRefusal(native.ReasonBusy, "another encoder took the channel while this one was silent")
+	errEndedByHost = native.NewRefusal(native.ReasonEnded, "the host ended the broadcast")
 	// errEncoderExpected is not ReasonBusy, because the expected encoder may no longer exist.
 	errEncoderExpected = native.NewRefusal(native.ReasonUnavailable, "the channel's new writer is waiting for the previous writer's encoder")
 )
@@ -74,32 +75,57 @@ func (b *broadcast) serveEncoder(conn *native.EncoderConn) error {
 
 func (b *broadcast) attachEncoder(conn *native.EncoderConn) error {
 	hello, now := &conn.Hello, b.time()
+	switch {
+	case b.isOver():
+		return errBroadcastStopped
+	case b.findRevocation(metadata.NewStreamKey(hello.StreamKey).ID()) != nil:
+		return errKeyNotCached
+	case b.mustStandBy(hello):
+		return b.attachStandby(conn, now)
+	}
 	isResumed := b.packager.Progress().SessionID == hello.SessionID
 	if err := b.checkAdmission(hello, isResumed, now); err != nil {
 		return err
 	}
 	if hello.IsEndRequest {
-		b.endBroadcast(native.NewRefusal(native.ReasonEnded, "the host ended the broadcast"))
+		b.endBroadcast(errEndedByHost)
 		return errBroadcastStopped // The next attempt gets ReasonEnded once etcd has the end.
 	}
 	if isResumed {
 		b.refuseEncoder(native.NewRefusal(native.ReasonUnavailable, "connection attempt %d replaced this one", hello.Attempt))
-	} else {
-		if err := b.packager.StartSession(hello.SessionID, hello.Format, now); err != nil {
-			return native.NewRefusal(native.ReasonInvalidInput, "%v", err)
-		}
-		b.refuseEncoder(errReplaced)
-		b.session = encoderSession{activityTime: now}
-		b.health.restartIntervals(now)
+	} else if err := b.startSession(hello, now); err != nil {
+		return err
+	}
+	b.packager.RecordAcceptance(hello.Date, conn.MeasureHelloDelay(), now)
+	b.acceptEncoder(conn, isResumed)
+	return nil
+}
+
+// startSession replaces the current session. It returns a *native.Refusal if hello has an invalid format.
+func (b *broadcast) startSession(hello *native.Hello, now time.Time) error {
+	if err := b.packager.StartSession(hello.SessionID, hello.Format, now); err != nil {
+		return native.NewRefusal(native.ReasonInvalidInput, "%v", err)
+	}
+	b.appendRecords(now) // The last parts of the previous session name its host.
+	b.refuseEncoder(errReplaced)
+	b.session = encoderSession{activityTime: now}
+	b.health.restartIntervals(now)
+	return nil
+}
+
+// acceptEncoder makes conn the connection of the current session.
+func (b *broadcast) acceptEncoder(conn *native.EncoderConn, isResumed bool) {
+	hello := &conn.Hello
+	if !isResumed || b.session.attempt == 0 {
+		b.progressTime = b.time()
 	}
 	b.session.conn, b.session.attempt, b.path.conn = conn, hello.Attempt, conn
 	b.recordStreamKey(hello.StreamKey)
 	b.packager.SetEncoder(hello.EncoderID, b.streamKeyID)
-	b.packager.RecordAcceptance(hello.Date, conn.MeasureHelloDelay(), now)
 	b.session.isFinishing, b.session.changesFormat, b.session.encoderID = false, false, hello.EncoderID
 	b.health.setHasEncoder(true)
 	hostSession := hello.HostSession
-	hostSession.EncoderID = hello.EncoderID
+	hostSession.EncoderID, hostSession.IsBackup = hello.EncoderID, hello.IsBackup
 	b.setHostSession(hostSession)
 
 	acceptance := native.Acceptance{
@@ -116,15 +142,11 @@ func (b *broadcast) attachEncoder(conn *native.EncoderConn) error {
 	conn.Accept(acceptance)
 	b.logger.Info("encoder connected", "session", fmt.Sprintf("%016x", hello.SessionID), "attempt", hello.Attempt,
 		"is_resumed", isResumed, "is_forwarded", conn.IsForwarded, "rung_count", len(hello.Format.Video))
-	return nil
 }
 
 func (b *broadcast) checkAdmission(hello *native.Hello, isResumed bool, now time.Time) error {
 	switch {
-	case b.isOver():
-		return errBroadcastStopped
-	case b.findRevocation(metadata.NewStreamKey(hello.StreamKey).ID()) != nil:
-		return errKeyNotCached
+	case hello.IsEndRequest && !hello.IsBackup && b.hostSession.IsBackup: // A backup does not keep the host from ending the show.
 	case isResumed && !b.packager.HasFormat(&hello.Format):
 		return native.NewRefusal(native.ReasonInvalidInput, "session %d changed its format", hello.SessionID)
 	case isResumed && hello.Attempt <= b.session.attempt:
@@ -160,7 +182,9 @@ func (b *broadcast) detachEncoder() *native.EncoderConn {
 
 func (b *broadcast) handleInput(input *encoderInput) {
 	switch {
-	case input.conn != b.session.conn:
+	case input.conn == b.standby.conn:
+		b.handleStandbyInput(input)
+	case input.conn != b.session.conn, input.Offer != nil: // An offer may have crossed the acceptance.
 	case input.err != nil:
 		b.logger.Info("encoder disconnected", "error", input.err)
 		if _, isInvalid := errors.AsType[*native.Refusal](input.err); isInvalid {

@@ -70,6 +70,8 @@ type AcquireRequest struct {
 	StreamKeyIDs []string
 	// IsEndRequest keeps ContinuesBroadcast from starting a broadcast after a restore.
 	IsEndRequest bool
+	// IsJoinOnly does the same for a backup encoder.
+	IsJoinOnly bool
 	// IsWaiting reports that the encoder has only waited for another one's broadcast. It may start the next if that was canceled.
 	IsWaiting bool
 }
@@ -83,7 +85,7 @@ func (r AcquireRequest) isEndedIn(state State) bool {
 	}
 	isSame := r.BroadcastID == 0 || r.BroadcastID == state.BroadcastID() || state.IsFirstBroadcast
 	isContinued := isOpen && isSame || r.IsWaiting && state.EndReason == EndCanceled
-	return r.ContinuesBroadcast && !isContinued && (r.IsEndRequest || state.mayFollowBroadcast())
+	return r.ContinuesBroadcast && !isContinued && (r.IsEndRequest || r.IsJoinOnly || state.mayFollowBroadcast())
 }
 
 type acquisition struct {

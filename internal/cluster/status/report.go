@@ -52,6 +52,18 @@ type Channel struct {
 	Writer *Writer `json:"writer,omitempty"`
 	// Ingest is set only by the node that an RTMP, SRT or MP4 host is connected to.
 	Ingest *Ingest `json:"ingest,omitempty"`
+	// StandbyIngest takes its place for a stream that is not on the air, because the channel's other encoder is.
+	StandbyIngest *Ingest `json:"standby_ingest,omitempty"`
+}
+
+// Standby describes the encoder that takes over if the one on the air fails.
+type Standby struct {
+	// NodeName is the node to which it is connected.
+	NodeName string `json:"node"`
+	// IsBackup is false for a primary encoder that has returned after a switch.
+	IsBackup bool `json:"backup"`
+	// IsReady reports that its video arrives.
+	IsReady bool `json:"ready"`
 }
 
 // Writer describes the input and the commits of a channel's writer.
@@ -60,6 +72,7 @@ type Writer struct {
 	// IsSuspended reports that the writer takes no frames because it lacks CPU time.
 	IsSuspended bool              `json:"suspended,omitempty"`
 	Session     media.HostSession `json:"session,omitzero"`
+	Standby     *Standby          `json:"standby,omitempty"`
 	// FrameAgeSeconds is the time since the last frame arrived from the encoder.
 	FrameAgeSeconds float64 `json:"frame_age_seconds"`
 	// LongestFrameIntervalSeconds is the longest recent time between the arrivals of two frames.

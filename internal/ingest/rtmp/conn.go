@@ -45,6 +45,8 @@ const (
 type Conn struct {
 	// Path is the application name and the stream name, without their queries, joined by "/".
 	Path string
+	// Query is their queries, joined by "&".
+	Query string
 
 	limiter *io.LimitedReader
 	counter *bytecounter.Reader
@@ -164,9 +166,9 @@ func (c *Conn) handleCommand(body []byte) (isPublish bool, _ error) {
 		c.Refuse(StatusFailed, err.Error())
 		return false, err
 	case "publish":
-		application, _, _ := strings.Cut(c.Path, "?")
-		streamName, _, _ := strings.Cut(getValue[string](values, 3), "?")
-		c.Path = strings.TrimSuffix(application, "/") + "/" + streamName
+		application, applicationQuery, _ := strings.Cut(c.Path, "?")
+		streamName, streamQuery, _ := strings.Cut(getValue[string](values, 3), "?")
+		c.Path, c.Query = strings.TrimSuffix(application, "/")+"/"+streamName, strings.TrimSuffix(applicationQuery, "/")+"&"+streamQuery
 		return true, nil
 	}
 	return false, nil

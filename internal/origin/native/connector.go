@@ -48,6 +48,8 @@ type connector struct {
 	hasWaited bool
 	// busySince is the time of the first of the consecutive attempts that ended with ReasonBusy.
 	busySince time.Time
+	// startTime is that of the session.
+	startTime time.Time
 	// forwardedDurations grows with each move to the writer, so that an unusable direct path is tried rarely.
 	forwardedDurations backoff.ExponentialBackOff
 	// nextAddress, if it is set, takes the next attempt out of turn.
@@ -57,7 +59,7 @@ type connector struct {
 // run connects until the session is over, and returns the reason.
 func (c *connector) run(ctx context.Context) error {
 	c.forwardedDurations = backoff.ExponentialBackOff{InitialInterval: minForwardedDuration, MaxInterval: time.Minute, Multiplier: 2}
-	c.silent.probe = c.probeAddress
+	c.silent.probe, c.startTime = c.probeAddress, time.Now()
 	defer c.silent.clear()
 	var address string
 	for {
@@ -76,7 +78,13 @@ func (c *connector) run(ctx context.Context) error {
 			return err
 		case (reason == ReasonEnded || reason == ReasonTimedOut) && c.publisher.isEndingBroadcast(): // The confirmation of the end was lost.
 			return ErrClosed
-		case reason == ReasonUnavailable:
+		case reason == ReasonEnded && c.publisher.isAwaitingBroadcast():
+			if err := c.waitForBroadcast(ctx); err != nil {
+				return err
+			}
+			c.nextAddress.Store(new(address))
+			continue
+		case reason == ReasonUnavailable, reason == ReasonIsolated:
 		case reason == ReasonSuspended:
 			// The writer holds the next hello. The delay spreads the handshakes of all the channels that it has suspended.
 			c.nextAddress.CompareAndSwap(nil, new(address))
@@ -307,6 +315,7 @@ func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 		Channel: config.Channel, StreamKey: config.StreamKey, SessionID: config.SessionID, Attempt: c.attempt,
 		Format: config.Format, Identity: c.publisher.GetIdentity(), IsEndRequest: config.isEndRequest,
 		HasDates: config.HasDates, silenceTimeout: c.retry.timeout, acceptsNotices: true, awaitsAcknowledgements: true,
+		IsBackup: config.IsBackup, CanStandBy: true,
 	}
 	if !config.OpenTime.IsZero() {
 		hello.ConnectionAge = time.Since(config.OpenTime)
@@ -322,9 +331,14 @@ func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 		}
 		timer.Reset(acceptanceTimeout + c.retry.announcedTimeout)
 	}
+	if err == nil && message.Type == typeStandby && timer.Stop() {
+		message, err = c.standBy(conn, message.Body)
+	}
 	switch {
 	case err != nil:
 		return Acceptance{}, fmt.Errorf("wait for acceptance: %w", err)
+	case message.Type == typeFinished:
+		return Acceptance{}, ErrClosed
 	case message.Type == typeRefusal:
 		return Acceptance{}, unmarshalRefusal(message.Body)
 	case message.Type == typeAcceptance:

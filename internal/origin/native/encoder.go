@@ -57,9 +57,10 @@ func (c *EncoderConn) MeasureConnectionAge() time.Duration {
 	return c.Hello.ConnectionAge + c.MeasureHelloDelay()
 }
 
-// Input is a batch, or the encoder's request to finish.
+// Input is a batch, a standby's offer, or the encoder's request to finish.
 type Input struct {
 	Batch
+	Offer *Offer
 	// IsFinish asks for ConfirmFinish once all entries are committed, and EndsBroadcast also for the broadcast's end.
 	IsFinish      bool
 	EndsBroadcast bool
@@ -102,6 +103,8 @@ func (c *EncoderConn) Receive() (Input, error) {
 		return Input{}, ErrHostLeft
 	case message.Type == typeFinish:
 		return Input{IsFinish: true, EndsBroadcast: string(message.Body) == finishBroadcast, ChangesFormat: string(message.Body) == finishFormat}, nil
+	case message.Type == typeOffer:
+		return unmarshalOffer(message.Body)
 	case message.Type != typeBatch:
 		return Input{}, NewRefusal(ReasonInvalidInput, "message has type %d, expected a batch", message.Type)
 	}
@@ -135,6 +138,8 @@ func (c *EncoderConn) ConfirmFinish() { c.sendLastMessage(typeFinished, nil) }
 func (c *EncoderConn) Refuse(refusal *Refusal) {
 	if refusal.Reason == ReasonSuspended && !c.Hello.acceptsNotices { // An unknown reason is final.
 		refusal = &Refusal{Reason: ReasonPending, Message: refusal.Message}
+	} else if refusal.Reason == ReasonIsolated && !c.Hello.CanStandBy {
+		refusal = &Refusal{Reason: ReasonUnavailable, Message: refusal.Message}
 	}
 	c.sendLastMessage(typeRefusal, refusal.marshal())
 }

@@ -36,6 +36,9 @@ const (
 	typeFinished
 	// typeNotice may precede the acceptance, and any later message.
 	typeNotice
+	// typeStandby precedes the acceptance of a session that waits for another encoder's failure. That session sends typeOffer meanwhile.
+	typeStandby
+	typeOffer
 )
 
 const (
@@ -77,6 +80,10 @@ type Hello struct {
 	// IsEndRequest asks the writer to end the broadcast instead of starting the session. With a HostSession.EndCause, it
 	// only asks it to record that.
 	IsEndRequest bool
+	// IsBackup is PublisherConfig.IsBackup.
+	IsBackup bool
+	// CanStandBy reports that the encoder knows typeStandby and ReasonIsolated.
+	CanStandBy bool
 
 	// forwardingDelay is the longest time that the hello can have spent at its forwarders.
 	forwardingDelay time.Duration
@@ -166,6 +173,8 @@ func (h *Hello) visitExtension(f *codec.Fields) {
 	f.Duration(3, &h.forwardingDelay, time.Microsecond)
 	f.Bool(4, &h.awaitsAcknowledgements)
 	h.visitTranscoding(f, 5)
+	f.Bool(6, &h.IsBackup)
+	f.Bool(7, &h.CanStandBy)
 }
 
 func unmarshalHello(body []byte) (Hello, error) {

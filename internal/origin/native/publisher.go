@@ -34,6 +34,8 @@ type PublisherConfig struct {
 	SessionID uint64
 	// Identity is what Publisher.GetIdentity returned for the same encoder's previous session, if it had one.
 	Identity
+	// IsBackup declares a second stream of a show. It starts no broadcast, and is published only after the other has failed.
+	IsBackup bool
 	// OpenTime is when the host connected, or zero.
 	OpenTime time.Time
 	// Dial replaces the TCP dialer.
@@ -58,6 +60,8 @@ type PublisherConfig struct {
 type PublisherStatistics struct {
 	// Address is the origin at the other end of the accepted connection, or empty if there is none.
 	Address string
+	// IsStandby reports that the writer has last answered that another encoder is on the air.
+	IsStandby bool
 	// ConnectionCount counts the connections that a writer accepted.
 	ConnectionCount int
 	// UnacknowledgedBytes is the size of the backlog.
@@ -75,8 +79,9 @@ type Publisher struct {
 	// ctx ends with the session, and its cause is the Publisher's error.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// firstAcceptance is closed when a writer first accepts the session.
-	firstAcceptance chan struct{}
+	// firstAcceptance ends when a writer first accepts the session, or has it stand by.
+	firstAcceptance context.Context
+	markAccepted    context.CancelFunc
 	done            chan struct{}
 
 	mutex   sync.Mutex
@@ -91,6 +96,7 @@ type Publisher struct {
 	// replayTimer is set while batches wait for the replay's pace.
 	replayTimer *time.Timer
 	hold        frameHold
+	standby     standbyState
 	statistics  PublisherStatistics
 	sourceDelay media.SourceDelay
 }
@@ -107,8 +113,10 @@ func NewPublisher(config PublisherConfig) (*Publisher, error) {
 	config.EncoderID = cmp.Or(config.EncoderID, config.SessionID)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).With("channel", config.Channel)
 	ctx, cancel := context.WithCancelCause(context.Background())
-	publisher := &Publisher{config: config, ctx: ctx, cancel: cancel, firstAcceptance: make(chan struct{}), done: make(chan struct{})}
+	publisher := &Publisher{config: config, ctx: ctx, cancel: cancel, done: make(chan struct{})}
+	publisher.firstAcceptance, publisher.markAccepted = context.WithCancel(context.Background())
 	publisher.identity = config.Identity
+	publisher.identity.ContinuesBroadcast = config.ContinuesBroadcast || config.IsBackup
 	go func() {
 		cancel((&connector{publisher: publisher, config: &publisher.config, retry: newRetryPolicy()}).run(ctx))
 		publisher.mutex.Lock()
@@ -119,10 +127,10 @@ func NewPublisher(config PublisherConfig) (*Publisher, error) {
 	return publisher, nil
 }
 
-// WaitUntilAccepted returns nil once a writer has accepted the session, or the error that ended it.
+// WaitUntilAccepted returns nil once a writer has accepted the session, also as a standby, or the error that ended it.
 func (p *Publisher) WaitUntilAccepted(ctx context.Context) error {
 	select {
-	case <-p.firstAcceptance:
+	case <-p.firstAcceptance.Done():
 		return nil
 	case <-p.done:
 		return p.Err()
@@ -174,7 +182,10 @@ func (p *Publisher) writeBatch(batch Batch) error {
 	now := time.Now()
 	batch.SourceDelay = p.sourceDelay
 	p.backlog.add(batch, now)
-	if p.backlog.isOverLimit(now) {
+	p.standby.recordBatch(&batch, now)
+	if p.standby.conn != nil {
+		p.holdForSwitch(&batch, now)
+	} else if p.backlog.isOverLimit(now) {
 		// Batches that the socket has taken cannot be withdrawn, so only a new connection returns to the live edge.
 		p.backlog.discardOlderThan(now.Add(-maxReplayAgeAfterLoss))
 		p.backlog.discardExcessBytes()
@@ -235,6 +246,7 @@ func (p *Publisher) finish(ctx context.Context, scope string) error {
 	if p.finishBody == nil {
 		p.finishBody = []byte(scope)
 		p.sendUnsent()
+		p.sendOffer()
 	}
 	p.mutex.Unlock()
 	select {
@@ -299,12 +311,12 @@ func (p *Publisher) attachConnection(conn *wire.Conn, address string, acceptance
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.identity.BroadcastID = cmp.Or(acceptance.BroadcastID, p.identity.BroadcastID)
+	p.endStandby(acceptance)
 	p.backlog.prepareReplay(acceptance, replayAge, time.Now())
 	p.conn, p.statistics.Address, p.isFinishSent = conn, address, false
 	p.endHold()
-	if p.statistics.ConnectionCount++; p.statistics.ConnectionCount == 1 {
-		close(p.firstAcceptance)
-	}
+	p.statistics.ConnectionCount++
+	p.markAccepted()
 }
 
 func (p *Publisher) detachConnection() {

@@ -28,6 +28,8 @@ const (
 	ReasonTimedOut Reason = "timed_out"
 	// ReasonChannelSuspended means that a moderator has taken the channel down.
 	ReasonChannelSuspended Reason = "channel_suspended"
+	// ReasonIsolated means that the origin's region is cut off from the others. A Publisher tries again in another region.
+	ReasonIsolated Reason = "isolated"
 )
 
 // Refusal is the error with which an origin refuses or stops a session.

@@ -55,8 +55,8 @@ func (r *retryPolicy) getTimeout() time.Duration { return max(r.timeout, r.annou
 func (r *retryPolicy) recordAcknowledgement(silence time.Duration) {
 	// The slower heartbeats of an announced timeout are no congestion, and must not raise the timeout after that has ended.
 	r.recordSilence(max(silence-calculateHeartbeatInterval(r.announcedTimeout)+writerHeartbeatInterval, min(silence, writerHeartbeatInterval)))
-	r.failureCount, r.connectionAcknowledgementCount = 0, r.connectionAcknowledgementCount+1
-	r.delays.Reset()
+	r.connectionAcknowledgementCount++
+	r.resetFailures()
 	if r.acknowledgementCount++; r.acknowledgementCount%acknowledgementsPerSample != 0 {
 		return
 	}
@@ -101,6 +101,12 @@ func (r *retryPolicy) recordDisconnection(isTimeout bool) {
 
 // isOverloaded reports that accepted connections keep failing. Each of them can cost a takeover and a replay.
 func (r *retryPolicy) isOverloaded() bool { return r.unstableCount >= immediateAttemptCount }
+
+// resetFailures is called when an attempt has succeeded.
+func (r *retryPolicy) resetFailures() {
+	r.failureCount = 0
+	r.delays.Reset()
+}
 
 // recordFailure returns the delay before the next attempt.
 func (r *retryPolicy) recordFailure() time.Duration {
