@@ -390,6 +390,7 @@ components:
           type: object
           properties:
             state: { type: string, enum: [offline, ok, host, cluster, network, unknown] }
+            backup: { type: string, enum: [ready, not_ready, on_air, on_air_with_standby], description: Absent for a show with one encoder }
             reason: { type: string }
         tree: { type: array, items: { $ref: "#/components/schemas/TreeNode" } }
         pending: { type: boolean, description: "The channel has been made private, but some node may still serve it without a token" }
@@ -520,7 +521,7 @@ components:
         timed_viewer_count: { type: number, description: Mean number of viewers that report their viewing time here }
         on_time_viewer_count: { type: number, description: Those of them with a picture within 3 s of its capture }
         unstarted_viewer_count: { type: number }
-        ingest:
+        ingest: &ingest
           type: object
           description: "The host's stream, on the node that it is connected to"
           properties:
@@ -548,6 +549,7 @@ components:
             loss_age_seconds: { type: number, description: Time since video last waited for a keyframe after a loss }
             source_delay_seconds: { type: number, description: "From capture to the writer, for a frame that is not queued" }
             source_delay_measured: { type: boolean }
+        standby_ingest: *ingest
         writer:
           type: object
           properties:
@@ -561,6 +563,14 @@ components:
                 boot_id: { type: string }
                 ingest_node: { type: boolean }
                 end_cause: { type: string, enum: [host_left, invalid_input, node_isolated, transcoder_failed] }
+                backup: { type: boolean, description: The session is a backup stream }
+            standby:
+              type: object
+              description: The encoder that takes over if the one on the air fails
+              properties:
+                node: { type: string }
+                backup: { type: boolean, description: False for a primary that has returned after a switch }
+                ready: { type: boolean, description: Its video arrives }
             frame_age_seconds: { type: number }
             longest_frame_interval_seconds: { type: number }
             ingest_bitrate: { type: integer, description: bit/s of all rungs }
@@ -746,7 +756,7 @@ components:
       type: object
       properties:
         id: { type: string, description: The same in every repetition of the event }
-        type: { type: string, enum: [broadcast.started, broadcast.away, broadcast.resumed, broadcast.late, broadcast.on_time, broadcast.ended, cue.started, cue.updated, cue.ended] }
+        type: { type: string, enum: [broadcast.started, broadcast.away, broadcast.resumed, broadcast.late, broadcast.on_time, broadcast.on_backup, broadcast.on_primary, broadcast.ended, cue.started, cue.updated, cue.ended] }
         source_delay_seconds: { type: number, description: "In broadcast.late, the time from capture to the writer" }
         cue: { $ref: "#/components/schemas/Cue" }
         labels: { $ref: "#/components/schemas/Labels" }

@@ -73,7 +73,8 @@ func (a *API) attributeToDisk(health admin.Health, storeNames []string) admin.He
 
 func (a *API) diagnoseHealth(state partlog.State, tree []admin.TreeNode) admin.Health {
 	evidence := channelEvidence{state: state, tree: tree}
-	if writer := findWriterReport(tree, state.WriterName()); writer != nil && !isReceivingFrames(writer) {
+	writer := findWriterReport(tree, state.WriterName())
+	if writer != nil && !isReceivingFrames(writer) {
 		evidence.hostNode = a.describeHostNode(writer.Session)
 	}
 	for _, role := range []topology.Role{topology.RoleRouter, topology.RoleEdge} {
@@ -81,7 +82,10 @@ func (a *API) diagnoseHealth(state partlog.State, tree []admin.TreeNode) admin.H
 			evidence.missingRole = role
 		}
 	}
-	return a.attributeToDisk(diagnoseChannel(evidence), state.ListStoreNames())
+	if !state.IsLive() {
+		writer = nil // It still reports the session of an ended broadcast.
+	}
+	return addBackupHealth(a.attributeToDisk(diagnoseChannel(evidence), state.ListStoreNames()), tree, writer)
 }
 
 func (a *API) hasNodeUp(role topology.Role) bool {

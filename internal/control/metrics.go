@@ -12,6 +12,8 @@ import (
 var (
 	channelsDescription = prometheus.NewDesc("vaselka_cluster_channels",
 		"Channels by health: offline, ok, host, cluster, network or unknown.", []string{"health"}, nil)
+	backupsDescription = prometheus.NewDesc("vaselka_cluster_backup_streams",
+		"Backup streams by state: ready, not_ready, on_air or on_air_with_standby.", []string{"state"}, nil)
 	underReplicatedDescription = prometheus.NewDesc("vaselka_cluster_under_replicated_channels",
 		"Channels with a store that lacks a part of the window, and live ones with fewer than three running stores, or in fewer zones than they could be.", nil, nil)
 	nodesDescription = prometheus.NewDesc("vaselka_cluster_nodes",
@@ -36,7 +38,7 @@ type clusterCollector struct {
 
 func (c clusterCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
-		channelsDescription, underReplicatedDescription, nodesDescription, unstartedDescription, timedDescription, onTimeDescription,
+		channelsDescription, backupsDescription, underReplicatedDescription, nodesDescription, unstartedDescription, timedDescription, onTimeDescription,
 		dealReachDescription, stallShareDescription, viewersDescription, capacityDescription,
 	} {
 		descriptions <- description
@@ -53,6 +55,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	channelCounts := map[admin.HealthState]float64{
 		admin.HealthOffline: 0, admin.HealthOK: 0, admin.HealthHost: 0, admin.HealthCluster: 0, admin.HealthNetwork: 0, admin.HealthUnknown: 0,
 	}
+	backupCounts := map[admin.BackupState]float64{}
 	underReplicatedCount, originZones := 0.0, map[string]map[string]bool{}
 	for _, node := range c.api.Directory.ListNodes(topology.RoleOrigin) {
 		if originZones[node.Region] == nil {
@@ -64,10 +67,11 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	trees := c.api.buildTrees("")
 	for _, entry := range c.api.Channels.ListCached() {
 		state := c.api.state(entry)
-		health := c.api.diagnoseHealth(state, trees[entry.Key]).State
-		channelCounts[health]++
+		health := c.api.diagnoseHealth(state, trees[entry.Key])
+		channelCounts[health.State]++
+		backupCounts[health.Backup]++
 		audience, _ := sumAudience(trees[entry.Key])
-		if total.Add(audience); health != admin.HealthHost {
+		if total.Add(audience); health.State != admin.HealthHost {
 			withHealthyHost.Add(audience)
 		}
 		if len(state.IncompleteStores) > 0 || state.IsLive() && c.api.isUnderReplicated(state, originZones) {
@@ -76,6 +80,9 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	for health, count := range channelCounts {
 		sendGauge(channelsDescription, count, string(health))
+	}
+	for _, state := range []admin.BackupState{admin.BackupReady, admin.BackupNotReady, admin.BackupOnAir, admin.BackupOnAirWithStandby} {
+		sendGauge(backupsDescription, backupCounts[state], string(state))
 	}
 	sendGauge(underReplicatedDescription, underReplicatedCount)
 	sendGauge(unstartedDescription, total.UnstartedViewerCount)

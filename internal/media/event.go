@@ -13,6 +13,8 @@ const (
 	EventHostReturned = "broadcast.resumed"
 	EventHostLate     = "broadcast.late"
 	EventHostOnTime   = "broadcast.on_time"
+	EventOnBackup     = "broadcast.on_backup"
+	EventOnPrimary    = "broadcast.on_primary"
 	EventCueStarted   = "cue.started"
 	EventCueUpdated   = "cue.updated"
 	EventCueEnded     = "cue.ended"
@@ -31,9 +33,9 @@ type Event struct {
 	SourceDelay time.Duration `json:"source_delay,omitempty"`
 }
 
-// IsHostChange reports whether the event is about the host's presence or delay.
+// IsHostChange reports whether the event is about the host's presence, delay or encoder.
 func (e Event) IsHostChange() bool {
-	return e.Type == EventHostAway || e.Type == EventHostReturned || e.Type == EventHostLate || e.Type == EventHostOnTime
+	return slices.Contains([]string{EventHostAway, EventHostReturned, EventHostLate, EventHostOnTime, EventOnBackup, EventOnPrimary}, e.Type)
 }
 
 // SelectEventsAfter returns the suffix of events, which are in log order, whose records follow position.

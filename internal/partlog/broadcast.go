@@ -45,6 +45,8 @@ type HostStatus struct {
 	IsHostAway bool `json:"host_away,omitempty"`
 	// LateSourceDelay is 0 unless the host is late. It is then the source delay when it last doubled.
 	LateSourceDelay time.Duration `json:"late_source_delay,omitempty"`
+	// IsOnBackup reports that the last part is from a backup stream.
+	IsOnBackup bool `json:"on_backup,omitempty"`
 }
 
 // Broadcast describes a channel's newest broadcast, up to the last committed record that etcd knows of. A new timeline
@@ -221,6 +223,8 @@ func (h HostStatus) ApplyEvent(event media.Event) HostStatus {
 		h.IsHostAway = event.Type == media.EventHostAway
 	case media.EventHostLate, media.EventHostOnTime:
 		h.LateSourceDelay = event.SourceDelay
+	case media.EventOnBackup, media.EventOnPrimary:
+		h.IsOnBackup = event.Type == media.EventOnBackup
 	}
 	return h
 }

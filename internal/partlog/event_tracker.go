@@ -18,12 +18,13 @@ type eventTracker struct {
 	// These describe the broadcast after the newest event.
 	cues            []media.Cue
 	isHostAway      bool
+	isOnBackup      bool
 	lateSourceDelay time.Duration
 }
 
 // newEventTracker continues after last, which is nil for an empty timeline, and whose events broadcast includes.
 func newEventTracker(broadcast Broadcast, last *media.Header) eventTracker {
-	tracker := eventTracker{cues: broadcast.Cues, isHostAway: broadcast.IsHostAway, lateSourceDelay: broadcast.LateSourceDelay}
+	tracker := eventTracker{cues: broadcast.Cues, isHostAway: broadcast.IsHostAway, isOnBackup: broadcast.IsOnBackup, lateSourceDelay: broadcast.LateSourceDelay}
 	if last != nil {
 		tracker.cues = last.Cues
 	}
@@ -64,6 +65,9 @@ func (t *eventTracker) takeHostChanges(header *media.Header) (events []media.Eve
 		t.isHostAway, events = true, append(events, media.Event{Type: media.EventHostAway})
 	default:
 		t.isHostAway, events = false, append(events, media.Event{Type: media.EventHostReturned})
+	}
+	if header.Kind == media.KindPart && header.HostSession.IsBackup != t.isOnBackup {
+		t.isOnBackup, events = !t.isOnBackup, append(events, describeEncoder(!t.isOnBackup))
 	}
 	// The thresholds have hysteresis, because each event is a write to etcd and a webhook.
 	switch delay := header.SourceDelay; {

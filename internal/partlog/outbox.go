@@ -49,7 +49,14 @@ func (h HostStatus) ListStatusEvents() []media.Event {
 	if h.LateSourceDelay > 0 {
 		delay = media.Event{Type: media.EventHostLate, SourceDelay: h.LateSourceDelay}
 	}
-	return []media.Event{presence, delay}
+	return []media.Event{presence, delay, describeEncoder(h.IsOnBackup)}
+}
+
+func describeEncoder(isOnBackup bool) media.Event {
+	if isOnBackup {
+		return media.Event{Type: media.EventOnBackup}
+	}
+	return media.Event{Type: media.EventOnPrimary}
 }
 
 // takeEvents returns the state to be written, and the events that its transaction must add to the outbox.

@@ -58,7 +58,22 @@ const (
 type Health struct {
 	State  HealthState `json:"state"`
 	Reason string      `json:"reason,omitempty"`
+	// Backup is empty for a show with one encoder.
+	Backup BackupState `json:"backup,omitempty"`
 }
+
+// BackupState describes the redundancy of a show's host.
+type BackupState string
+
+// The backup states. In the first two the primary encoder is on the air.
+const (
+	BackupReady BackupState = "ready"
+	// BackupNotReady means that the backup is connected, but that its video does not arrive.
+	BackupNotReady BackupState = "not_ready"
+	// BackupOnAir has no encoder to fall back to, and BackupOnAirWithStandby has the primary.
+	BackupOnAir            BackupState = "on_air"
+	BackupOnAirWithStandby BackupState = "on_air_with_standby"
+)
 
 // HealthState locates a problem at the first stage of the pipeline that shows it.
 type HealthState string
@@ -230,6 +245,8 @@ const (
 	EventHostReturned = media.EventHostReturned
 	EventHostLate     = media.EventHostLate
 	EventHostOnTime   = media.EventHostOnTime
+	EventOnBackup     = media.EventOnBackup
+	EventOnPrimary    = media.EventOnPrimary
 	EventCueStarted   = media.EventCueStarted
 	EventCueUpdated   = media.EventCueUpdated
 	EventCueEnded     = media.EventCueEnded

@@ -1,0 +1,28 @@
+# Backup streams
+
+## Problem
+
+A show went dark for 6 s when its ingest node was lost: the encoder had to notice, reconnect and start a new transcoder. A second encoder got `busy`.
+
+## Design
+
+| Choice | Why | Rejected |
+|---|---|---|
+| A backup says so, with `?backup=1` | Two shows on one key are a common mistake, and must stay `busy`. It needs no setting, and fits OBS's key field. | A second kind of key needs an API and a rotation of its own. The path `backup/KEY` collides with a channel of that name. |
+| The writer decides | It alone knows what has been published, and it outlives either ingest node. | Ingest nodes would have to watch each other, and agree. |
+| The standby sends offers, and no video | A second copy of the ladder would double the writer's input, and cross between regions. The round trip of a switch overlaps the 200 ms that the first part takes anyway. | Buffering the standby's frames at the writer |
+| A switch waits for a keyframe that is newer than everything published | Until then it could list nothing, and the other encoder may still resume without a loss. Two streams that freeze together cause no switch. | Switching on silence alone evicts an encoder in favour of one that may be seconds late. |
+| Offers drive the decision | It needs no timer, and a standby is alive whenever it is chosen. A hole in the offers shows that the writer itself was paused. | |
+| No switch back | Each switch is a discontinuity, and loses up to a second. | Preferring the primary flaps on an uplink that fails now and then. |
+| A standby with recent stalls waits 1.4 s instead of 1 s | Two streams of 1.2 s fragments would otherwise alternate. | A minimum time on the air would also delay a switch that is needed. |
+| A backup starts no broadcast | OBS reconnects by itself after `channel end`, and a backup that nobody watches would put the show back on the air. | |
+| Stopping the primary switches to the backup | RTMP cannot tell the end of a show from a restart of the encoder, and this is how a host tests the backup. | |
+
+The first keyframe must be newer than the last frame by the round trip to the standby, and by at least 50 ms. Capture times are estimated from arrivals, so a distant
+stream looks newer than it is.
+
+## What remains
+
+- Without a clock in the streams, nothing shows that one encoder has more latency than the other. Comparing their audio could.
+- A primary that is seconds late, but keeps completing parts, is not replaced.
+- A backup encoder that reconnects by itself for days joins the channel's next show. Health shows it, and `rotate-key` removes it.
