@@ -183,16 +183,17 @@ func (p *Publisher) writeBatch(batch Batch) error {
 	batch.SourceDelay = p.sourceDelay
 	p.backlog.add(batch, now)
 	p.standby.recordBatch(&batch, now)
-	if p.standby.conn != nil {
+	switch {
+	case p.standby.conn != nil:
 		p.holdForSwitch(&batch, now)
-	} else if p.backlog.isOverLimit(now) {
+	case p.backlog.isOverLimit(now):
 		// Batches that the socket has taken cannot be withdrawn, so only a new connection returns to the live edge.
 		p.backlog.discardOlderThan(now.Add(-maxReplayAgeAfterLoss))
 		p.backlog.discardExcessBytes()
 		if p.conn != nil {
 			p.conn.Close()
 		}
-	} else {
+	default:
 		p.holdOrSend(&batch)
 	}
 	return nil
