@@ -152,6 +152,8 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 		request.done(nil, &ChannelMismatchError{ChannelID: c.state.ChannelID})
 	case c.isLoaded && !isEnded && !request.IsEndRequest && c.node.areDisksFull():
 		request.done(nil, errDisksFull)
+	case c.node.isRegionCutOff() && (!isWritable || w.isStalled()):
+		request.done(nil, ErrRegionCutOff)
 	case isWritable && w.isStalled():
 		request.done(nil, fmt.Errorf("%w: the local writer of %q cannot commit", ErrUnavailable, c.name))
 	case isWritable && (!w.isSuspended || request.IsEndRequest):
@@ -167,6 +169,8 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 		if c.isWaitingForCPU() {
 			reason = ErrOverloaded
 		} else if c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose() || c.takeover != nil && c.takeover.isQueued) {
+			reason = ErrPending
+		} else if c.takeover != nil && c.takeover.isDistant() { // It cancels itself if it makes no progress.
 			reason = ErrPending
 		}
 		request.done(nil, fmt.Errorf("%w: the takeover of %q did not finish in %v", reason, c.name, failureTimeout))

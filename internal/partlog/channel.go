@@ -45,6 +45,7 @@ type channel struct {
 	acquisitions []acquisition
 	// finalReport is set once this node, as the writer of the state's generation, has stopped committing in it.
 	finalReport *report
+	frozenAt    time.Duration
 	isReleasing bool
 	// releaseReason is the EndReason of that release, if the broadcast is open.
 	releaseReason EndReason
@@ -100,7 +101,7 @@ func (c *channel) receive(message *Message) {
 		}
 	case TypeListReply, TypeFetchReply:
 		c.receiveHistory(message)
-	case TypeQueryReply, TypeWitnessReply, TypeReport, TypeFetchTailReply, TypeCopyReply, TypeLeaseRevoked:
+	case TypeQueryReply, TypeWitnessReply, TypeReport, TypeFetchTailReply, TypeCopyReply, TypeLeaseRevoked, TypeFenceReply:
 		if c.takeover != nil && message.Key == c.takeover.key {
 			c.takeover.receive(message)
 			c.advance()
@@ -150,6 +151,7 @@ func (c *channel) enterGeneration(previous State) {
 	if c.takeover != nil && c.isNamedAsWriter() {
 		n.observer.OnGenerationOpened(c.name, c.state, c.takeover.cause, c.takeover.finishTiming())
 	}
+	fencedDuration := c.takeover.measureFencedDuration()
 	c.takeover, c.finalReport, c.writerSeenAt = nil, nil, n.readClock()
 	c.isReleasing = c.isReleasing && c.isNamedAsWriter() && c.state.Timeline == previous.Timeline
 	if c.replica != nil && c.replica.key.Generation < c.state.Generation {
@@ -167,7 +169,7 @@ func (c *channel) enterGeneration(previous State) {
 		return
 	}
 	if c.writer == nil {
-		c.startWriter()
+		c.startWriter(fencedDuration)
 	}
 	c.writer.openGeneration()
 }

@@ -56,7 +56,7 @@ func (w *Writer) updateLeaseStart() {
 
 // findLeaseEnd returns the time from which the writer may not confirm a barrier.
 func (w *Writer) findLeaseEnd() time.Duration {
-	end := w.leaseStart + leaseDuration
+	end := min(w.leaseStart+leaseDuration, w.findRegionLeaseEnd())
 	if len(w.arbiters) == 0 {
 		return end
 	}
@@ -125,9 +125,12 @@ func (t *takeover) handleLeaseRevoked(arbiterName string) {
 
 // isLeaseExpired may be called once a member has reported.
 func (t *takeover) isLeaseExpired() bool {
-	now := t.node.readClock()
-	return now-t.firstReportAt >= calculateFenceDelay(t.channel.state.LeaseDuration) ||
-		t.revokedAt != 0 && now-max(t.firstReportAt, t.revokedAt) >= calculateFenceDelay(arbitratedLeaseDuration)
+	if t.intentAt == 0 { // etcd still renews the lease.
+		return false
+	}
+	now, renewedUntil := t.node.readClock(), max(t.firstReportAt, t.intentAt)
+	return now-renewedUntil >= calculateFenceDelay(t.channel.state.LeaseDuration) ||
+		t.revokedAt != 0 && now-max(renewedUntil, t.revokedAt) >= calculateFenceDelay(arbitratedLeaseDuration)
 }
 
 // selectArbiters returns the arbiters of the generation that follows previous. Two members need none, because each of
@@ -137,7 +140,7 @@ func (n *Node) selectArbiters(members []Member, previous State) []string {
 		return nil
 	}
 	names := n.listArbiterCandidates(members)
-	if len(names) == 0 {
+	if len(names) == 0 && previous.Region == n.config.Self.Region {
 		isMember := func(name string) bool { return Membership{Members: members}.findMember(name) >= 0 }
 		names = slices.DeleteFunc(slices.Concat(previous.ListStoreNames(), previous.Arbiters), isMember)
 	}

@@ -29,7 +29,14 @@ func (n *Node) maintainWriters() {
 	for offset := range channelCount {
 		index := (start + 1 + offset) % channelCount
 		w := n.activeChannels[index].writer
-		if w == nil || w.channel.takeover != nil || w.canSkipTick() || now-w.changedAt < suspicionTimeout {
+		if w == nil || w.channel.takeover != nil || w.canSkipTick() {
+			continue
+		}
+		if n.probedAt == n.tickedAt {
+			w.maintainRegionLease()
+			w.maintainRegionHandover()
+		}
+		if w.awaitsDistantSuccessor() || now-w.changedAt < suspicionTimeout {
 			continue
 		}
 		w.updateCoverage()
@@ -153,6 +160,18 @@ func (n *Node) ListUndrainedChannels() (names []string) {
 // IsDrained reports whether no window depends on the node, and it is in no open generation unless too few healthy peers remain to
 // replace it.
 func (n *Node) IsDrained() bool {
+	machineCount := n.countReplacementMachines()
+	if n.findDrainRegion() != "" {
+		machineCount = copyCount
+	}
+	return machineCount == 0 || !slices.ContainsFunc(n.channels, func(c *channel) bool {
+		isMember := c.isMember() || c.replica != nil && c.replica.key.Generation > c.state.Generation
+		return isMember && machineCount >= copyCount || c.isNeededForRepair()
+	})
+}
+
+// countReplacementMachines returns the number of machines in the region whose origins can take on channels.
+func (n *Node) countReplacementMachines() int {
 	machines := map[string]bool{}
 	for _, p := range n.peers {
 		isStarting := p.answeredAt == 0 && p.unansweredSince != 0 && n.measureSilence(p.unansweredSince) < failureTimeout
@@ -160,8 +179,5 @@ func (n *Node) IsDrained() bool {
 			machines[p.Machine] = true
 		}
 	}
-	return len(machines) == 0 || !slices.ContainsFunc(n.channels, func(c *channel) bool {
-		isMember := c.isMember() || c.replica != nil && c.replica.key.Generation > c.state.Generation
-		return isMember && len(machines) >= copyCount || c.isNeededForRepair()
-	})
+	return len(machines)
 }

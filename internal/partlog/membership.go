@@ -25,13 +25,16 @@ type Membership struct {
 	RequiredStore string `json:"required_store,omitempty"`
 	// Arbiters are the names of the origins that can extend the writer's lease, or shorten it for a takeover.
 	Arbiters []string `json:"arbiters,omitempty"`
+	// Region is that of the members. It is empty in a cluster of one region.
+	Region      string      `json:"region,omitempty"`
+	RegionLease RegionLease `json:"region_lease,omitzero"`
 	// LeaseDuration is that of the open generation's writer.
 	LeaseDuration time.Duration `json:"lease_nanoseconds,omitempty"`
 	// FirstIndex is the index of the open generation's first record.
 	FirstIndex uint64 `json:"first_index"`
 	// PreviousHeader is the encoded header of the record before FirstIndex, if there is one, without InitSections.
 	PreviousHeader []byte `json:"previous_header,omitempty"`
-	// IsClosing is the takeover intent. No store is sealed before it is set, and only a new generation clears it.
+	// IsClosing is the takeover intent. Within one region, no store is sealed before it is set. Only a new generation clears it.
 	IsClosing bool `json:"closing,omitempty"`
 	// ClosedGenerations lists the earlier generations that may hold records of the window, newest first.
 	ClosedGenerations []ClosedGeneration `json:"history,omitempty"`

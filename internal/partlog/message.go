@@ -78,6 +78,15 @@ const (
 	// nothing below Index, and the retention of everything below FirstIndex has passed.
 	TypePlaylistQuery
 	TypePlaylistReply
+
+	// TypeRegionLeaseRequest asks an arbiter in another region for a grant if its Status is StatusOK, and otherwise only for a reply.
+	// TypeRegionLeaseGrant echoes Status and Probe for the process TargetBootID. Its Index is the highest revoked epoch. Neither has a Key.
+	TypeRegionLeaseRequest
+	TypeRegionLeaseGrant
+	// TypeFenceRequest asks the arbiter TargetBootID whether it hears Members, and revokes the epochs of the first of them up to Index.
+	// TypeFenceReply echoes TargetBootID, and has StatusOK if all are silent, the highest revoked epoch in Index, and its GrantAge.
+	TypeFenceRequest
+	TypeFenceReply
 )
 
 // Lane is one of the connections from a node to a peer. Each keeps its own order and has its own queue.
@@ -159,6 +168,8 @@ type Message struct {
 	// DiscontinuityCount is that of the writer's newest record, in its requests to members. TypeAcknowledge and TypeReport
 	// have the highest that the member has received.
 	DiscontinuityCount uint64
+	Members            []Member
+	GrantAge           time.Duration
 }
 
 // visitFields defines the encoding of everything but Type and the record's payload.
@@ -186,6 +197,13 @@ func (m *Message) visitFields(f *codec.Fields) {
 	f.Duration(21, &m.QueueDelay, time.Millisecond)
 	codec.Bounded(f, 22, &m.ViewerCount, math.MaxInt32)
 	codec.Uint(f, 23, &m.DiscontinuityCount)
+	codec.List(f, 24, &m.Members, (*Member).visitFields)
+	codec.Int(f, 25, &m.GrantAge)
+}
+
+func (m *Member) visitFields(f *codec.Fields) {
+	codec.Text(f, 1, &m.Name)
+	codec.Uint(f, 2, &m.BootID)
 }
 
 func (p *Probe) visitFields(f *codec.Fields) {
@@ -212,6 +230,8 @@ func UnmarshalMessage(messageType MessageType, body []byte) (*Message, error) {
 		err = m.Record.AttachPayload(payload, 0)
 	case m.Type == TypeAppend || m.Type == TypeCopy || m.Type == TypeFetchTailReply:
 		err = errors.New("the record is missing")
+	case m.Type == TypeFenceRequest && len(m.Members) == 0:
+		err = errors.New("the members are missing")
 	}
 	if err != nil {
 		return nil, fmt.Errorf("log message of type %d: %w", messageType, err)

@@ -56,6 +56,9 @@ type Node struct {
 	// absenceChecks is in order of arrival.
 	absenceChecks []absenceCheck
 
+	regionLeases regionLeases
+	regionGrants regionGrants
+
 	disk       diskHealth
 	isDraining bool
 	congestion congestion
@@ -97,6 +100,7 @@ func NewNode(config Config) *Node {
 		channelsByName: map[string]*channel{},
 		peersByName:    map[string]*peer{},
 		peerClocks:     map[string]peerClock{},
+		regionGrants:   regionGrants{grantedAt: map[string]time.Duration{}, revocations: map[Member]epochRevocation{}},
 		congestion:     congestion{progressAt: map[string]time.Duration{}},
 		fetcher:        fetcher{timedOutAt: map[string]time.Duration{}},
 	}
@@ -114,9 +118,13 @@ func (n *Node) Tick() {
 	if now-n.probedAt >= n.getRetryInterval()-TickInterval/2 {
 		n.probedAt = now
 	}
+	if now-n.regionLeases.requestedAt >= probeInterval-TickInterval/2 {
+		n.requestRegionLeases()
+	}
 	if now-n.pingedAt >= pingInterval {
 		n.pingedAt = now
 		n.pingPeers()
+		n.updateRegionArbiters()
 		n.adjustSuspensions()
 		n.adoptAbandonedChannels()
 		n.endUnusedWatches()
@@ -161,6 +169,12 @@ func (n *Node) Receive(message *Message) {
 	case TypePong:
 	case TypeLeaseRequest:
 		n.handleLeaseRequest(message)
+	case TypeRegionLeaseRequest:
+		n.handleRegionLeaseRequest(message)
+	case TypeRegionLeaseGrant:
+		n.handleRegionLeaseGrant(message)
+	case TypeFenceRequest:
+		n.handleFenceRequest(message)
 	case TypeCopy:
 		n.handleCopy(message)
 	case TypeList:

@@ -23,7 +23,7 @@ type peer struct {
 	isRegistered bool
 	// isMonitored reports that the peer is pinged. Nothing is known about the state of the others.
 	isMonitored bool
-	// isDisconnected is set from a connection failure until the next pong.
+	// isDisconnected is set from a connection failure until the next pong, or any message from another region.
 	isDisconnected bool
 	answeredAt     time.Duration
 	// returnedAt is when the process registered, if a zone was missing then.
@@ -92,6 +92,7 @@ func (n *Node) SetOrigins(origins []topology.Node) {
 		}
 	}
 	n.peers, n.origins = ranked, origins
+	n.rankDistantOrigins()
 	for _, c := range n.channels {
 		c.updateLocator()
 	}
@@ -121,7 +122,7 @@ func (n *Node) selectMonitoredPeers() {
 				usableCounts[p.Zone]++
 			}
 		}
-		if p.isMonitored = isCandidate || memberNames[p.Name]; !p.isMonitored {
+		if p.isMonitored = isCandidate || memberNames[p.Name] && !n.isDistant(p); !p.isMonitored {
 			p.unansweredSince, p.health = 0, HealthGood
 		}
 	}
@@ -129,7 +130,9 @@ func (n *Node) selectMonitoredPeers() {
 
 // ObserveDisconnection reports that the connection to a node failed or was refused. It only shortens timeouts.
 func (n *Node) ObserveDisconnection(nodeName string) {
-	if p := n.peersByName[nodeName]; p != nil && !p.isDisconnected {
+	if p := n.peersByName[nodeName]; n.isDistant(p) {
+		p.isDisconnected = true
+	} else if p != nil && !p.isDisconnected {
 		p.isDisconnected, n.probedAt = true, 0 // No writer may skip the next tick.
 		n.sendPing(p)
 		n.detectMassFailure()
@@ -191,6 +194,7 @@ func (n *Node) observeSender(message *Message) {
 		return
 	}
 	p.health, p.queueDelay = message.Health, message.QueueDelay
+	p.isDisconnected = p.isDisconnected && !n.isDistant(p)
 	if message.Type == TypeProbe && message.Status == StatusOK {
 		p.workedAt = n.readClock()
 	}
@@ -206,7 +210,7 @@ func (n *Node) observeSender(message *Message) {
 		// One outage delays many pongs, so only one ping per round trip gives a sample.
 		if message.Probe.SentAt >= p.sampledAt {
 			p.roundTripSamples[0], p.sampledAt = max(p.roundTripSamples[0], p.roundTrip), p.answeredAt
-			if p.roundTrip > delayLimit && !n.isDistant(p) {
+			if p.roundTrip > delayLimit {
 				n.overload.recordDelay(delay{silentSince, p.answeredAt})
 			}
 		}

@@ -20,15 +20,24 @@ func (t *takeover) startQuery() {
 	state := t.channel.state
 	t.isWriterUnavailable = !state.HasWriter() || state.WriterName() == t.node.self.Name || t.cause == CauseHandover ||
 		t.channel.requestedChannelID() != state.ChannelID
-	if !t.isWriterUnavailable {
-		t.node.send(state.WriterName(), &Message{Type: TypeQuery, Key: t.key, TargetBootID: state.Members[0].BootID})
+	if !t.isWriterUnavailable || t.isDistant() {
+		t.sendQuery()
 	}
+}
+
+func (t *takeover) sendQuery() {
+	writer := t.channel.state.Members[0]
+	t.node.send(writer.Name, &Message{Type: TypeQuery, Key: t.key, TargetBootID: writer.BootID})
 }
 
 func (t *takeover) advanceQuery() {
 	now := t.node.readClock()
-	if t.isWriterUnavailable = t.isWriterUnavailable || t.isQueryOverdue(); t.isWriterUnavailable || now-t.witnessesAskedAt < t.node.getRetryInterval() {
+	t.isWriterUnavailable = t.isWriterUnavailable || t.isQueryOverdue()
+	if t.isWriterUnavailable && (!t.isDistant() || t.reports != nil) || now-t.witnessesAskedAt < t.node.getRetryInterval() {
 		return
+	}
+	if t.isDistant() && t.witnessesAskedAt != 0 { // The writer may recover while the takeover waits.
+		t.sendQuery()
 	}
 	t.witnessesAskedAt = now
 	for _, member := range t.channel.state.Members[1:] {
@@ -44,7 +53,7 @@ func (t *takeover) isQueryOverdue() bool {
 	if n.isSlowButAlive(p) && p.queueDelay > 0 && p.answeredUpTo <= t.startedAt { // The query is still in its queues.
 		return false
 	}
-	if n.isDistant(p) {
+	if t.isDistant() {
 		return n.measureSilence(t.startedAt) >= distantQueryTimeout
 	}
 	// The first ping proves nothing: it goes unanswered if it arrives before this node's registration does.
@@ -67,7 +76,7 @@ func (t *takeover) handleQueryReply(message *Message) {
 		}
 	case message.Status != StatusOK:
 		t.isWriterUnavailable = true
-	case !t.isWriterUnavailable && c.requestedChannelID() == c.state.ChannelID:
+	case (!t.isWriterUnavailable || t.isDistant() && t.cause != CauseHandover && t.reports == nil) && c.requestedChannelID() == c.state.ChannelID:
 		c.writerSeenAt = t.node.readClock()
 		c.cancelTakeover(&RemoteWriterError{NodeName: message.Sender.Name})
 	}

@@ -57,7 +57,7 @@ func TestOriginsOfAChannelsRegionAdoptItFirst(t *testing.T) {
 		environment := new(manualEnvironment)
 		n := buildRegionalNode(environment)
 		c := n.channel(storeName)
-		c.state.Members = []Member{{Name: "expired"}, n.peersByName[storeName].member()}
+		c.state.Members, c.state.Region = []Member{{Name: "expired"}, n.peersByName[storeName].member()}, n.peersByName[storeName].Region
 		c.writerSeenAt = n.readClock()
 		environment.advance(n, 2*adoptionDelay)
 		assert.Equal(t, expected, c.isAbandoned(), storeName)

@@ -41,12 +41,15 @@ type takeover struct {
 	isQueued bool
 
 	writerQuery
-	// reports has one entry per member, which is nil until it answers. It is empty until the intent has fixed the members.
+	// reports has one entry per member, which is nil until it answers. It is empty until the first seals.
 	reports    []*report
 	sealSentAt time.Duration
 	// firstReportAt is when the first member was known to refuse the writer.
 	firstReportAt time.Duration
+	// intentAt is when the takeover first found the intent in etcd, or 0.
+	intentAt time.Duration
 	leaseRevocation
+	regionFence
 	copier tailCopier
 	// storedEnd is the end of a timeline whose state lacks EndHeader, or nil.
 	storedEnd *media.Header
@@ -64,7 +67,7 @@ func (c *channel) startTakeover(cause Cause) {
 	c.activate()
 	// The pongs arrive before the intent has been written, and their connections then carry the seals.
 	for _, member := range state.Members {
-		if p := c.node.peersByName[member.Name]; p != nil && !p.isMonitored {
+		if p := c.node.peersByName[member.Name]; p != nil && !p.isMonitored && !c.node.isDistant(p) {
 			p.isMonitored = true
 			c.node.sendPing(p)
 		}
@@ -74,7 +77,12 @@ func (c *channel) startTakeover(cause Cause) {
 
 func (t *takeover) receive(message *Message) {
 	c := t.channel
+	if message.Type != TypeFenceReply && c.state.findMember(message.Sender.Name) >= 0 {
+		t.reachedAt = t.node.readClock()
+	}
 	switch message.Type {
+	case TypeFenceReply:
+		t.handleFenceReply(message)
 	case TypeQueryReply, TypeWitnessReply:
 		t.handleQueryReply(message)
 	case TypeReport:
@@ -112,15 +120,26 @@ func (t *takeover) addReport(memberIndex int, result *report) {
 
 func (t *takeover) advance() {
 	c, age := t.channel, t.node.readClock()-t.startedAt
-	if t.advanceQuery(); !t.isWriterUnavailable {
+	if t.reports != nil && len(t.reports) != len(c.state.Members) { // The writer has dropped a member, which an intent would have prevented.
+		t.reports, t.firstReportAt, t.sealSentAt = make([]*report, len(c.state.Members)), 0, 0
+	}
+	isFenced := t.advanceFence()
+	if t.advanceQuery(); !isFenced && (t.awaitsDistantMembers() || !t.isWriterUnavailable) {
 		return
 	}
 	t.endStep(&t.timing.Query)
 	switch {
 	case c.writer == nil && !t.node.canBecomeWriter():
 		c.cancelTakeover(fmt.Errorf("%w: origin %q is draining or its disk has failed", ErrUnavailable, t.node.self.Name))
-	case c.state.IsClosing:
-		t.isQueued = false
+	case isFenced:
+		if t.takeSlot() {
+			t.endStep(&t.timing.Seal)
+			t.openGeneration(t.abandonGeneration())
+		}
+	case c.state.IsClosing || t.reports != nil:
+		if t.isQueued = false; c.state.IsClosing && t.intentAt == 0 {
+			t.intentAt = t.node.readClock()
+		}
 		t.endStep(&t.timing.Intent)
 		t.sealMembers()
 		t.closeGeneration()
@@ -129,11 +148,20 @@ func (t *takeover) advance() {
 	case !c.state.HasWriter():
 		t.startBroadcast()
 	case c.canPropose() && t.takeSlot() && t.placeMembers() != nil:
-		// The intent shows that etcd is reachable. A seal without it would stop a channel that could have continued.
-		state := c.state
-		state.IsClosing = true
-		c.propose(state)
+		if t.maySkipIntent() {
+			t.sealMembers()
+		} else {
+			t.proposeIntent()
+		}
 	}
+}
+
+// proposeIntent shows that etcd is reachable, without which a seal would stop a channel that could have continued. It also ends
+// the renewals of the writer's lease by etcd.
+func (t *takeover) proposeIntent() {
+	state := t.channel.state
+	state.IsClosing = true
+	t.channel.propose(state)
 }
 
 func (t *takeover) startBroadcast() {
@@ -163,7 +191,7 @@ func (t *takeover) sealMembers() {
 	}
 	isDue := now-t.sealSentAt >= t.node.getRetryInterval()
 	if isDue {
-		if t.sealSentAt != 0 { // Most takeovers need only one round of seals, and no connection to an arbiter.
+		if t.sealSentAt != 0 && c.state.IsClosing { // Most takeovers need only one round of seals, and no connection to an arbiter.
 			t.revokeLease()
 		}
 		t.sealSentAt = now
@@ -187,6 +215,8 @@ func (t *takeover) closeGeneration() {
 	if !isDetermined {
 		if t.shouldAbandon() {
 			t.openGeneration(t.abandonGeneration())
+		} else if !c.state.IsClosing && t.firstReportAt != 0 && t.node.measureSilence(t.firstReportAt) >= probeInterval {
+			t.proposeIntent()
 		}
 		return
 	}
@@ -273,7 +303,9 @@ func (t *takeover) openGeneration(closed State, needsTimeline bool) {
 		timeline := media.TimelineID(t.node.config.Random.Uint64())
 		closed = closed.startTimeline(channelID, timeline, t.node.environment.WallTime())
 	}
-	c.propose(closed.openGeneration(members, t.node.selectRequiredStore(members), t.node.selectArbiters(members, closed)))
+	opened := closed.openGeneration(members, t.node.selectRequiredStore(members), t.node.selectArbiters(members, closed))
+	opened.Region, opened.RegionLease = t.node.config.Self.Region, t.node.selectRegionLease(t.findOwnLease())
+	c.propose(opened)
 }
 
 // endStep records the first time that a step was complete.
@@ -296,7 +328,7 @@ func (t *takeover) placeMembers() []Member {
 		return c.placeMembers(c.writer.assessMember)
 	}
 	return c.placeMembers(func(member Member) Health {
-		if c.state.IsClosing && c.state.Members[0].isSameProcess(member) && t.reports[0] == nil && !t.isHandoverFromTimelyWriter() {
+		if t.reports != nil && c.state.Members[0].isSameProcess(member) && t.reports[0] == nil && !t.isHandoverFromTimelyWriter() {
 			return HealthFailed
 		}
 		return HealthGood

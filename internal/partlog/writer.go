@@ -40,6 +40,10 @@ type WriterInfo struct {
 	Broadcast
 	// ClockOffsets holds, by name, how far the wall clocks of origins were ahead of this node's, as far as it had measured them.
 	ClockOffsets map[string]time.Duration
+	// Region is this node's.
+	Region string
+	// FencedDuration is a lower bound on the time from the last commit in a lost region to the start of this writer, or 0.
+	FencedDuration time.Duration
 }
 
 // FirstIndex returns the index of the writer's first record.
@@ -85,6 +89,8 @@ type Writer struct {
 	events eventTracker
 	barrierState
 	lease
+	leaseProposal  leaseProposal
+	regionHandover regionHandover
 	// changedAt is the time of the last attempt to change the members.
 	changedAt time.Duration
 	closingAt time.Duration
@@ -99,13 +105,13 @@ type queuedRecord struct {
 	appendedAt time.Duration
 }
 
-func (c *channel) startWriter() {
+func (c *channel) startWriter(fencedDuration time.Duration) {
 	state, now := c.state, c.node.readClock()
 	last := state.decodePreviousHeader()
 	c.writer = &Writer{
 		WriterInfo: WriterInfo{
 			Channel: c.name, ChannelID: state.ChannelID, Timeline: state.Timeline, FirstSequence: state.FirstSequence, Last: last,
-			ChannelFirstSequence: state.ChannelFirstSequence, ClockOffsets: c.node.listClockOffsets(),
+			ChannelFirstSequence: state.ChannelFirstSequence, ClockOffsets: c.node.listClockOffsets(), Region: state.Region, FencedDuration: fencedDuration,
 			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Broadcast: state.Broadcast,
 		},
 		node: c.node, channel: c, newestStreamKeyID: state.StreamKeyID, newestSource: state.Source, isUnlisted: state.Phase == PhaseUnlisted,
@@ -209,11 +215,11 @@ func (w *Writer) Release() {
 	c.advance()
 }
 
-// commitRecords commits the records that copyCount members have synced. That needs no arbiter: no playlist lists a record
+// commitRecords commits the records that copyCount members have synced. That needs no arbiter in the region: no playlist lists a record
 // without a barrier, and a new timeline is numbered above the sequence limit.
 func (w *Writer) commitRecords() {
 	now := w.node.readClock()
-	if w.updateLeaseStart(); w.isFrozen() || now-w.leaseStart >= leaseDuration {
+	if w.updateLeaseStart(); w.isFrozen() || now-w.leaseStart >= leaseDuration || now >= w.findRegionLeaseEnd() {
 		return
 	}
 	for end := w.selectQuorumValue(func(f *follower) uint64 { return f.syncedCount }); w.committedCount < end; {
@@ -232,6 +238,7 @@ func (w *Writer) commitRecords() {
 // freeze ends the writer's commits and barriers in this generation, so that its report is final.
 func (w *Writer) freeze() {
 	if c := w.channel; !w.isFrozen() {
+		c.frozenAt = w.node.readClock()
 		c.finalReport = &report{status: StatusFinal, syncedCount: w.committedCount, committedCount: w.committedCount}
 		if w.lastCommitted != nil {
 			c.finalReport.last = new(*w.lastCommitted) // The copy does not keep the payload alive.
@@ -299,6 +306,9 @@ func (w *Writer) updateState() {
 // because a successor would need the same writes to etcd and the whole window besides. A node that commits slowly keeps
 // its encoders, because moving them adds to the load.
 func (w *Writer) isStalled() bool {
+	if w.awaitsDistantSuccessor() {
+		return false
+	}
 	if silence := w.measureQuorumSilence(); silence > failureTimeout || silence > suspicionTimeout && !w.canReplaceStores() {
 		return true
 	}

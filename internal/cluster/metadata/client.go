@@ -31,8 +31,6 @@ const (
 	minHedgeDelay = 200 * time.Millisecond
 	// requestTimeout bounds a request whose context has no earlier deadline.
 	requestTimeout = 3 * time.Second
-	// raceInterval separates the requests that a client with PrefersNearestMember sends to all members at once.
-	raceInterval = 10 * time.Second
 	// FlowControlWindowSize is fixed at both ends, because gRPC estimates a window with a ping after nearly every message.
 	FlowControlWindowSize = 4 << 20
 )
@@ -49,7 +47,7 @@ type Client struct {
 	// PrefersNearestMember is for members in several regions, and must be set before any use. A request through a distant follower
 	// crosses between regions once more. In one region it would only add connections.
 	PrefersNearestMember bool
-	raceEndTime          atomic.Pointer[time.Time]
+	searchTime           atomic.Pointer[time.Time]
 
 	members []*member
 	// addresses are those of members in their configured order, separated by spaces.
@@ -165,10 +163,8 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 	defer cancel()
 	memberCount, firstIndex := len(client.members), int(client.preferredIndex.Load())
 	results := make(chan attempt[R])
-	hedgeDelay, isRace := client.hedgeDelay(), client.isRaceDue()
-	if isRace {
-		hedgeDelay = 0
-	}
+	hedgeDelay := client.hedgeDelay()
+	client.startNearestMemberSearch(ctx)
 	var refusal error // It says more than the failure of a member that is down.
 	for sentCount, failureCount := 0, 0; failureCount < memberCount; {
 		var hedge <-chan time.Time
@@ -182,9 +178,7 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 		case result := <-results:
 			if err = result.err; err == nil {
 				// A request that started before a change of the preferred member must not undo it.
-				if client.preferredIndex.CompareAndSwap(int32(firstIndex), int32(result.memberIndex)); isRace {
-					client.raceEndTime.Store(new(time.Now()))
-				}
+				client.preferredIndex.CompareAndSwap(int32(firstIndex), int32(result.memberIndex))
 				return result.response, client.members[result.memberIndex], nil
 			}
 			failureCount++
@@ -243,14 +237,14 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 	}
 }
 
-func (c *Client) isRaceDue() bool {
-	endTime := c.raceEndTime.Load()
-	return c.PrefersNearestMember && (endTime == nil || time.Since(*endTime) >= raceInterval)
-}
-
 // hedgeDelay grows when all members are slow, because duplicates would then only add to their load.
 func (c *Client) hedgeDelay() time.Duration {
-	return min(max(minHedgeDelay, 4*time.Duration(c.smoothedLatency.Load())), requestTimeout/2)
+	latency := time.Duration(c.smoothedLatency.Load())
+	delay := 4 * latency
+	if c.PrefersNearestMember { // The latency is mostly distance, which varies little.
+		delay = min(delay, latency+minHedgeDelay)
+	}
+	return min(max(minHedgeDelay, delay), requestTimeout/2)
 }
 
 func (c *Client) recordLatency(latency time.Duration) {

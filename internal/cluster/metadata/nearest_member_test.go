@@ -1,10 +1,15 @@
 package metadata_test
 
 import (
+	"context"
+	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/metadatatest"
@@ -33,5 +38,40 @@ func TestClientUsesTheNearestMemberAndReturnsToIt(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			require.Less(t, measureProbe(), distantDelay)
 		}
+	})
+}
+
+func TestSelectionDeliversANewKeyWithoutALeader(t *testing.T) {
+	memnet.RunTest(t, func(t *testing.T) {
+		var hasLeader atomic.Bool
+		hasLeader.Store(true)
+		holdLinearizableReads := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			transaction, isTransaction := request.(*etcdserverpb.TxnRequest)
+			if !hasLeader.Load() && (!isTransaction || !transaction.Success[0].GetRequestRange().GetSerializable()) {
+				<-ctx.Done()
+			}
+			return invoke(ctx, method, request, reply, conn, options...)
+		}
+		etcd := metadatatest.StartEtcdInMemory(t)
+		client, err := metadata.NewClient([]string{etcd.Address}, etcd.TLSConfig, slog.New(slog.DiscardHandler),
+			grpc.WithContextDialer(memnet.Dial), grpc.WithUnaryInterceptor(holdLinearizableReads))
+		require.NoError(t, err)
+		t.Cleanup(client.Close)
+		client.PrefersNearestMember = true
+		_, _, err = metadata.NewTable[int](client, "numbers").CompareAndSwap(t.Context(), "a", 0, 7)
+		require.NoError(t, err)
+		selection := startSelection(t, client)
+		selection.readConfirmedEntries(t)
+
+		hasLeader.Store(false)
+		addedAt := time.Now()
+		selection.AddKey("a")
+		time.Sleep(time.Second)
+		selection.mutex.Lock()
+		require.Equal(t, 7, selection.entries["a"].Value)
+		selection.mutex.Unlock()
+		require.False(t, selection.ConfirmationTime().After(addedAt), "a value that may be old was confirmed")
+		hasLeader.Store(true)
+		selection.readConfirmedEntries(t)
 	})
 }

@@ -12,13 +12,13 @@ import (
 const maxOperationCount = 128
 
 // Selection watches a changing set of a Table's keys, so that etcd sends a write only to the nodes that need it.
-// All of its watches share one stream, and it has at most one read in flight.
+// All of its watches share one stream, and it has at most one linearizable read in flight.
 type Selection[T any] struct {
 	table                *Table[T]
 	deliver              func(entry Entry[T], revision int64)
 	confirmationRequests chan struct{}
-	// hasUnreadKeys wakes the goroutine that reads keys.
-	hasUnreadKeys chan struct{}
+	// hasUnreadKeys and hasNewKeys wake runReads and runLocalReads.
+	hasUnreadKeys, hasNewKeys chan struct{}
 
 	mutex       sync.Mutex
 	keys        map[string]*selectedKey
@@ -40,6 +40,8 @@ type selectedKey struct {
 	watchRevision int64
 	// revision is the revision up to which the key's value has been delivered, or 0 until it has been read.
 	revision int64
+	// isReadLocally reports that runLocalReads has requested the key.
+	isReadLocally bool
 }
 
 func (k *selectedKey) needsRead() bool { return k.revision == 0 || k.revision < k.watchRevision }
@@ -49,16 +51,20 @@ func (k *selectedKey) needsRead() bool { return k.revision == 0 || k.revision < 
 // was current. deliver must not block.
 func NewSelection[T any](table *Table[T], deliver func(entry Entry[T], revision int64)) *Selection[T] {
 	return &Selection[T]{
-		table: table, deliver: deliver, hasUnreadKeys: make(chan struct{}, 1), confirmationRequests: make(chan struct{}, 1),
-		keys: map[string]*selectedKey{}, keysByID: map[int64]*selectedKey{},
+		table: table, deliver: deliver, hasUnreadKeys: make(chan struct{}, 1), hasNewKeys: make(chan struct{}, 1),
+		confirmationRequests: make(chan struct{}, 1),
+		keys:                 map[string]*selectedKey{}, keysByID: map[int64]*selectedKey{},
 	}
 }
 
 // Run maintains the watches until ctx ends. It must be called at most once.
 func (s *Selection[T]) Run(ctx context.Context) {
-	var reader sync.WaitGroup
-	defer reader.Wait()
-	reader.Go(func() { s.runReads(ctx) })
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	readers.Go(func() { s.runReads(ctx) })
+	if s.table.client.PrefersNearestMember {
+		readers.Go(func() { s.runLocalReads(ctx) })
+	}
 	watcher := watcher{client: s.table.client, prefix: s.table.prefix, target: s, probeRequests: s.confirmationRequests, isUrgent: true}
 	watcher.run(ctx)
 }
@@ -72,6 +78,7 @@ func (s *Selection[T]) AddKey(name string) {
 	s.keys[name], s.keysByID[key.watchID] = key, key
 	s.requestWatch(key)
 	signal(s.hasUnreadKeys)
+	signal(s.hasNewKeys)
 }
 
 // RemoveKey stops watching a selected key. It does not block.
@@ -229,6 +236,16 @@ func (s *Selection[T]) readKeys(ctx context.Context, keys []*selectedKey, reques
 	if err != nil {
 		return err
 	}
+	s.deliverReads(keys, response)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, key := range keys {
+		key.revision = max(key.revision, response.Header.Revision)
+	}
+	return nil
+}
+
+func (s *Selection[T]) deliverReads(keys []*selectedKey, response *etcdserverpb.TxnResponse) {
 	for index, key := range keys {
 		// Count includes a value that MinModRevision has filtered out as unchanged.
 		if result := response.Responses[index].GetResponseRange(); result.Count == 0 {
@@ -237,10 +254,34 @@ func (s *Selection[T]) readKeys(ctx context.Context, keys []*selectedKey, reques
 			s.table.deliverWrite(result.Kvs[0], func(entry Entry[T]) { s.deliver(entry, entry.Revision) })
 		}
 	}
+}
+
+// runLocalReads delivers the nearest member's value of each new key, which may be old and confirms nothing. It needs no leader, so a
+// takeover starts without a round trip to another region, and during an election.
+func (s *Selection[T]) runLocalReads(ctx context.Context) {
+	for ctx.Err() == nil {
+		keys, request := s.buildLocalReadRequest()
+		if len(keys) == 0 {
+			select {
+			case <-s.hasNewKeys:
+			case <-ctx.Done():
+			}
+		} else if response, err := s.table.client.readNearestMember(ctx, request); err == nil { // After an error, runReads delivers the keys.
+			s.deliverReads(keys, response)
+		}
+	}
+}
+
+func (s *Selection[T]) buildLocalReadRequest() (keys []*selectedKey, request *etcdserverpb.TxnRequest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, key := range keys {
-		key.revision = max(key.revision, response.Header.Revision)
+	request = new(etcdserverpb.TxnRequest)
+	for _, key := range s.keys {
+		if key.revision == 0 && !key.isReadLocally && len(keys) < maxOperationCount {
+			read := s.table.buildGetRequest(key.name)
+			key.isReadLocally, read.Serializable = true, true
+			keys, request.Success = append(keys, key), append(request.Success, buildReadOperation(read))
+		}
 	}
-	return nil
+	return keys, request
 }

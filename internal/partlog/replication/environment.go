@@ -61,7 +61,7 @@ func (e environment) commitSwap(swap partlog.StateSwap) (current metadata.Entry[
 	if swap.Previous.Generation == 0 { // The node repeats its proposal, with numbers above the floor.
 		return e.config.States.CreateFromFloor(ctx, swap.Channel, buildInitialState)
 	}
-	clauses, err := buildBroadcastWrites(e.config.Broadcasts, swap.Channel, e.config.Self.Region, swap.Previous, swap.Next)
+	clauses, err := buildBroadcastWrites(e.config.Broadcasts, swap.Channel, swap.Previous, swap.Next)
 	if err != nil {
 		return current, err
 	}

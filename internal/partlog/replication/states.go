@@ -66,20 +66,20 @@ func FindLadder(ctx context.Context, broadcasts *Broadcasts, channelName string)
 	return nil, err
 }
 
-func describeBroadcast(state partlog.State, region string) Broadcast {
+func describeBroadcast(state partlog.State) Broadcast {
 	if state.Phase == partlog.PhaseUnlisted {
-		return Broadcast{IsUnlisted: true, Region: region}
+		return Broadcast{IsUnlisted: true, Region: state.Region}
 	}
-	return Broadcast{StreamID: state.Timeline.GetStreamID(), Ladder: state.Ladder, Region: region}
+	return Broadcast{StreamID: state.Timeline.GetStreamID(), Ladder: state.Ladder, Region: state.Region}
 }
 
-// buildBroadcastWrites returns the change of a channel's Broadcast, if any, that goes with a change of its state by an origin of region.
-func buildBroadcastWrites(broadcasts *Broadcasts, channelName, region string, previous, next partlog.State) ([]metadata.Clause, error) {
+// buildBroadcastWrites returns the change of a channel's Broadcast, if any, that goes with a change of its state.
+func buildBroadcastWrites(broadcasts *Broadcasts, channelName string, previous, next partlog.State) ([]metadata.Clause, error) {
 	if !next.HasWriter() {
 		return []metadata.Clause{broadcasts.BuildDeletion(channelName)}, nil
 	}
-	value := describeBroadcast(next, region)
-	if previous.HasWriter() && reflect.DeepEqual(describeBroadcast(previous, broadcasts.Cached(channelName).Value.Region), value) {
+	value := describeBroadcast(next)
+	if previous.HasWriter() && reflect.DeepEqual(describeBroadcast(previous), value) {
 		return nil, nil
 	}
 	write, err := broadcasts.BuildPut(channelName, value)

@@ -106,6 +106,12 @@ func (w *Writer) SetSource(source media.Source) {
 	w.service.queueWriterChange(func() { w.log.SetSource(source) })
 }
 
+// HandOverToRegion asks an origin of region to take the channel over, on the same timeline and without the loss of a frame. The writer
+// then stops. It continues if that has not happened after 4 s, and a later call asks the next origin.
+func (w *Writer) HandOverToRegion(region string) {
+	w.service.queueWriterChange(func() { w.log.HandOverToRegion(region) })
+}
+
 // SetEndReason records the reason for the end that is appended next, or for a Release without one.
 func (w *Writer) SetEndReason(reason partlog.EndReason) {
 	w.service.queueWriterChange(func() { w.log.SetEndReason(reason) })

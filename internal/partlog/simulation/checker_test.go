@@ -21,6 +21,10 @@ type channel struct {
 	// state and revision are the value in etcd.
 	state    partlog.State
 	revision int64
+	// A member of etcd may still have the previous value shortly after writtenAt.
+	previousState    partlog.State
+	previousRevision int64
+	writtenAt        time.Duration
 	// hasWriterSince is the start of the newest period with a writer.
 	hasWriterSince time.Duration
 	// openSince is the start of the newest broadcast.
@@ -36,6 +40,8 @@ type channel struct {
 	isWorkloadPaused bool
 	skipsSequences   bool
 	encoderBroadcast *broadcast
+	// encoderHosts, unless it is nil, holds the only origins that the encoder tries.
+	encoderHosts []*host
 	// isEncoderContinuing is set from the acceptance of the encoder until it learns that its broadcast has ended.
 	isEncoderContinuing bool
 
@@ -60,6 +66,8 @@ type recordFacts struct {
 type timeline struct {
 	channelID uint64
 	committed []*recordFacts
+	// isFenced reports that a writer has started because the timeline's region lease had expired.
+	isFenced bool
 	// sequenceBound is the next timeline's first sequence number, or 0 if there is none yet.
 	sequenceBound uint64
 	// discontinuityBound is that timeline's first discontinuity number, and highestDiscontinuityCount that of a committed record.
@@ -130,6 +138,9 @@ func (c *channel) checkTransition(next partlog.State) {
 		machines[w.findHost(member.Name).identity.Machine] = true
 	}
 	w.require(len(machines) == len(next.Members) && len(machines) != 1, "placement: stores %v", next.ListStoreNames())
+	for _, member := range next.Members {
+		w.require(w.findHost(member.Name).identity.Region == next.Region, "placement: store %s is outside region %q", member.Name, next.Region)
+	}
 	if next.RequiredStore != "" {
 		w.outcomes["required store"]++
 	}
@@ -184,6 +195,9 @@ func (c *channel) checkNewGeneration(next partlog.State) {
 	committedCount := uint64(len(c.timelines[next.Timeline].committed))
 	c.world.require(next.FirstIndex >= committedCount,
 		"no loss: generation %d starts at index %d after %d commits", next.Generation, next.FirstIndex, committedCount)
+	if next.Region != c.state.Region {
+		c.world.outcomes["timeline moved to another region"]++
+	}
 	if next.FirstIndex > committedCount {
 		c.world.outcomes["takeover that commits copies"]++
 	}

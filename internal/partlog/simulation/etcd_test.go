@@ -22,8 +22,8 @@ var errEtcdTimeout = errors.New("etcd did not answer")
 type etcd struct {
 	revision int64
 	// unreachableUntil is the end of each host's partition from etcd. An outage is a partition of all of them.
-	unreachableUntil [maxHostCount]time.Duration
-	registrations    [maxHostCount]registration
+	unreachableUntil [maxRegionalHostCount]time.Duration
+	registrations    [maxRegionalHostCount]registration
 	// watchDelay is added to each notification.
 	watchDelay time.Duration
 }
@@ -65,12 +65,12 @@ func (p *process) SwapState(swap partlog.StateSwap, done func(partlog.State, int
 		}
 		return
 	}
-	w.schedule(2*w.drawLatency(), func() {
+	w.schedule(2*w.drawLatency()+p.findEtcdCommitDelay(), func() {
 		if !apply() && isStale() {
 			w.outcomes["swap for a revoked key"]++
 			p.executeAfter(w.drawLatency(), func() { done(partlog.State{}, 0, partlog.ErrStaleChannel) })
 		} else if current, revision := c.state, c.revision; p.canReachEtcd() {
-			p.executeAfter(w.drawLatency(), func() { done(current, revision, nil) })
+			p.executeAfter(w.drawLatency()+p.findEtcdReplyDelay(), func() { done(current, revision, nil) })
 		} else {
 			fail()
 		}
@@ -78,10 +78,11 @@ func (p *process) SwapState(swap partlog.StateSwap, done func(partlog.State, int
 }
 
 func (w *world) writeState(c *channel, state partlog.State) {
-	w.printEvent("%s: generation %d, timeline %v, first index %d, stores %v, closing %v",
-		c.name, state.Generation, state.Timeline, state.FirstIndex, state.ListStoreNames(), state.IsClosing)
+	w.printEvent("%s: generation %d, timeline %v, first index %d, stores %v, closing %v, region lease %v",
+		c.name, state.Generation, state.Timeline, state.FirstIndex, state.ListStoreNames(), state.IsClosing, state.RegionLease)
 	c.checkTransition(state)
 	w.etcd.revision++
+	c.previousState, c.previousRevision, c.writtenAt = c.state, c.revision, w.now
 	c.state, c.revision = state, w.etcd.revision
 	c.checkCompleteStores()
 	revision := c.revision
@@ -105,9 +106,10 @@ func (p *process) WatchState(name string) {
 	w, c := p.world, p.world.findChannel(name)
 	w.require(!p.isWatching[name], "a channel was watched twice")
 	p.isWatching[name] = true
-	w.schedule(w.drawLatency(), func() {
+	p.readNearestMember(c)
+	w.schedule(w.drawLatency()+p.findEtcdCommitDelay(), func() {
 		if state, revision := c.state, c.revision; p.canReachEtcd() {
-			p.executeAfter(w.drawLatency(), func() { p.node.ObserveState(name, state, revision) })
+			p.executeAfter(w.drawLatency()+p.findEtcdReplyDelay(), func() { p.node.ObserveState(name, state, revision) })
 		}
 	})
 }
@@ -133,7 +135,7 @@ func (p *process) RequestBroadcastConfirmation() {
 func (w *world) notifyWatchers(notify func(*process)) {
 	for _, h := range w.hosts {
 		if p := h.process; p != nil && h.canReachEtcd() {
-			p.executeAfter(w.drawLatency()+w.etcd.watchDelay, func() { notify(p) })
+			p.executeAfter(w.drawLatency()+w.etcd.watchDelay+p.findEtcdReplyDelay(), func() { notify(p) })
 		}
 	}
 }
@@ -161,7 +163,7 @@ func (p *process) pollEtcd() {
 		states[index], revisions[index] = c.state, c.revision
 	}
 	wasWatching := maps.Clone(p.isWatching)
-	p.executeAfter(2*w.latency+w.etcd.watchDelay, func() {
+	p.executeAfter(2*w.latency+w.etcd.watchDelay+p.findEtcdCommitDelay()+p.findEtcdReplyDelay(), func() {
 		p.node.SetOrigins(origins)
 		for index, c := range w.channels {
 			p.observeBroadcast(c, states[index], revisions[index])

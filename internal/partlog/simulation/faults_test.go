@@ -76,6 +76,9 @@ func (w *world) scheduleFaults() {
 	for range 1 + w.random.IntN(10) {
 		w.schedule(time.Duration(w.random.Int64N(int64(w.faultsEndedAt))), func() { w.injectFault(w.chooseTarget()) })
 	}
+	if w.regions != nil {
+		w.scheduleRegionFaults()
+	}
 	// A writer that keeps one store and loses everything else for this long can only be fenced by its lease.
 	if duration := 13 * time.Second; w.faultsEndedAt > duration+time.Second && w.drawEvent(0.3) {
 		w.schedule(time.Second, func() {
@@ -222,6 +225,9 @@ func (w *world) blockEtcd(hosts []*host, duration time.Duration) {
 // three nodes are then lost permanently.
 func (w *world) endFaults() time.Duration {
 	w.printEvent("faults end")
+	if w.regions != nil {
+		return w.endRegionFaults()
+	}
 	if !w.drawEvent(0.08) {
 		return recoveryTimeout
 	}

@@ -7,11 +7,12 @@ import (
 	"vaselka/internal/partlog"
 )
 
-const maxHostCount = 6
+// maxHostCount is that of a world without regions.
+const maxHostCount, maxRegionalHostCount = 6, 12
 
 // network delivers in order, as TCP does, unless a fault makes it lose, repeat or delay messages.
 type network struct {
-	links [maxHostCount][maxHostCount]link
+	links [maxRegionalHostCount][maxRegionalHostCount]link
 	// disorderRate is the probability of each of those three, per message.
 	disorderRate float64
 }
@@ -30,7 +31,7 @@ func (p *process) Send(nodeName string, message *partlog.Message) {
 		return
 	}
 	p.charge(sendCost)
-	link, arrival := &w.network.links[p.index][target.index], w.now+w.drawLatency()
+	link, arrival := &w.network.links[p.index][target.index], w.now+w.drawLatency()+w.findRegionDelay(p.host, target, message.Type.Lane())
 	if w.now < link.blockedUntil {
 		if !link.isBuffering {
 			return

@@ -14,10 +14,10 @@ import (
 
 // host is what outlives a process: a node's name and its disk.
 type host struct {
-	world      *world
-	index      int
-	identity   topology.Node
-	fileSystem *storetest.FileSystem
+	world              *world
+	index, regionIndex int
+	identity           topology.Node
+	fileSystem         *storetest.FileSystem
 	// process is nil while the node is down.
 	process *process
 	// refusesConnections distinguishes a killed process from a machine without power.

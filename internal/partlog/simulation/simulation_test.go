@@ -25,8 +25,8 @@ var (
 type violation string
 
 // runSeed returns how often each outcome occurred, and the violation or panic that ended the run, if any.
-func runSeed(seed uint64) (outcomes map[string]int, err error) {
-	w := newWorld(seed)
+func runSeed(buildWorld func(seed uint64) *world, seed uint64) (outcomes map[string]int, err error) {
+	w := buildWorld(seed)
 	defer func() {
 		outcomes = w.outcomes
 		switch failure := recover().(type) {
@@ -41,7 +41,9 @@ func runSeed(seed uint64) (outcomes map[string]int, err error) {
 	return nil, nil
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, newWorld, *seedCount, requiredOutcomes) }
+
+func runSeeds(t *testing.T, buildWorld func(seed uint64) *world, count uint64, requiredOutcomes []string) {
 	// The live heap is tiny, so the default setting would spend half of the time collecting.
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	var startedCount atomic.Uint64
@@ -50,8 +52,8 @@ func TestSeeds(t *testing.T) {
 	totals := map[string]int{}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for offset := startedCount.Add(1) - 1; offset < *seedCount && !t.Failed(); offset = startedCount.Add(1) - 1 {
-				outcomes, err := runSeed(*firstSeed + offset)
+			for offset := startedCount.Add(1) - 1; offset < count && !t.Failed(); offset = startedCount.Add(1) - 1 {
+				outcomes, err := runSeed(buildWorld, *firstSeed+offset)
 				assert.NoError(t, err)
 				mutex.Lock()
 				for name, count := range outcomes {
@@ -83,10 +85,14 @@ var requiredOutcomes = []string{
 }
 
 func TestSeedReproducesItsRun(t *testing.T) {
-	for seed := range uint64(20) {
-		first, err := runSeed(seed)
+	for seed := range uint64(24) {
+		buildWorld := newWorld
+		if seed >= 20 {
+			buildWorld = newRegionalWorld
+		}
+		first, err := runSeed(buildWorld, seed)
 		require.NoError(t, err)
-		second, _ := runSeed(seed)
+		second, _ := runSeed(buildWorld, seed)
 		require.Equal(t, first, second, "seed %d", seed)
 	}
 }

@@ -66,6 +66,10 @@ func (c *channel) reconnectEncoder() {
 		current.isStalled = false
 	}
 	c.encoderBroadcast = nil
+	if c.encoderHosts != nil {
+		c.acquire(choose(w, c.encoderHosts), 0, false)
+		return
+	}
 	c.acquire(choose(w, w.hosts), 0, true)
 }
 
@@ -161,11 +165,13 @@ func (p *process) OnWriterStarted(writer *partlog.Writer) {
 		b.last = c.findRecord(writer.Last)
 	}
 	p.writers[writer] = b
+	c.recordFence(writer)
 	p.world.printEvent("%s starts to write %s", p.identity.Name, c.name)
 	p.executeAfter(p.world.drawDuration(time.Millisecond, media.PartTarget), b.runPackager)
 }
 
 func (p *process) OnCommitted(writer *partlog.Writer, record *media.Record, _ time.Duration) {
+	p.world.require(!p.writers[writer].channel.timelines[record.Timeline].isFenced, "one writer: %s committed after its region was fenced", p.identity.Name)
 	p.OnHistoryLoaded(writer, []*media.Record{record})
 	p.world.outcomes["committed record"]++
 	// Some payloads are evicted, and then requested by a child.

@@ -34,6 +34,8 @@ type world struct {
 	network  network
 	etcd     etcd
 	channels []*channel
+	// regions is nil in a world of one region.
+	regions *regions
 	// locatorCount is usually below the number of hosts, so that some nodes watch a channel only on demand.
 	locatorCount int
 
@@ -163,7 +165,10 @@ func (w *world) drawLatency() time.Duration {
 
 func choose[T any](w *world, options []T) T { return options[w.random.IntN(len(options))] }
 
-func (w *world) findHost(name string) *host { return w.hosts[name[len(name)-1]-'0'] }
+func (w *world) findHost(name string) *host {
+	index, _ := strconv.Atoi(strings.TrimPrefix(name, "origin-")) // The world has named it.
+	return w.hosts[index]
+}
 
 func (w *world) findChannel(name string) *channel {
 	index, _ := strconv.Atoi(strings.TrimPrefix(name, "channel-")) // The world has named it.

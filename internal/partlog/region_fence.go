@@ -1,0 +1,159 @@
+package partlog
+
+import (
+	"slices"
+	"time"
+)
+
+// A takeover that reaches no member asks the arbiters of the RegionLease. If more than half of them hear no member either, it revokes
+// the lease there, waits until their last grants have expired, and starts a new timeline. That time has mostly passed already, and
+// nothing is written to etcd before, so the fence runs during etcd's election.
+
+// regionGrants is a node's side as an arbiter.
+type regionGrants struct {
+	// grantedAt holds the time of the last grant to each origin, by name.
+	grantedAt map[string]time.Duration
+	// revocations lasts as long as the process, because a writer can be cut off for any time. A later process is no arbiter of its leases.
+	revocations map[Member]epochRevocation
+}
+
+type epochRevocation struct {
+	epoch uint64
+	// grantedAt is the time of the last grant that counts for epoch or a lower one.
+	grantedAt time.Duration
+}
+
+func (n *Node) handleRegionLeaseRequest(request *Message) {
+	if request.Status == StatusOK {
+		n.regionGrants.grantedAt[request.Sender.Name] = n.readClock()
+	}
+	n.reply(request, &Message{
+		Type: TypeRegionLeaseGrant, Status: request.Status, Probe: request.Probe, TargetBootID: request.Sender.BootID,
+		Index: n.regionGrants.revocations[request.Sender].epoch,
+	})
+}
+
+func (n *Node) handleFenceRequest(request *Message) {
+	g, writer, heardAt := &n.regionGrants, request.Members[0], clockOffset
+	for _, member := range request.Members {
+		heardAt = max(heardAt, g.grantedAt[member.Name])
+	}
+	revocation := g.revocations[writer]
+	if request.TargetBootID != n.self.BootID { // The arbiter ended before this process started.
+		revocation = epochRevocation{request.Index, clockOffset}
+	} else if request.Index > revocation.epoch {
+		revocation = epochRevocation{request.Index, max(g.grantedAt[writer.Name], clockOffset)}
+		g.revocations[writer] = revocation
+	}
+	response := &Message{Type: TypeFenceReply, TargetBootID: request.TargetBootID, Index: revocation.epoch, GrantAge: n.readClock() - revocation.grantedAt}
+	if n.measureSilence(heardAt) < regionSilenceTimeout {
+		response.Status = StatusRefused
+	}
+	n.reply(request, response)
+}
+
+// regionFence is a takeover's side.
+type regionFence struct {
+	// reachedAt is when a member, or a later process of its node, last answered the takeover.
+	reachedAt time.Duration
+	// leaseEnd is the time by which the revoked lease has expired, once the takeover has proposed a new timeline, and otherwise 0.
+	leaseEnd     time.Duration
+	fenceSentAt  time.Duration
+	fenceReports map[Member]fenceReport
+}
+
+// fenceReport is an arbiter's newest reply.
+type fenceReport struct {
+	// silentAt is the arrival of the reply if the arbiter heard no member, and otherwise 0.
+	silentAt     time.Duration
+	revokedEpoch uint64
+	// grantedAt is not before the last grant for revokedEpoch.
+	grantedAt time.Duration
+}
+
+func (t *takeover) handleFenceReply(message *Message) {
+	if t.fenceReports == nil {
+		t.fenceReports = map[Member]fenceReport{}
+	}
+	now, arbiter := t.node.readClock(), Member{Name: message.Sender.Name, BootID: message.TargetBootID}
+	result, wasSilent := t.fenceReports[arbiter], t.areMembersSilent()
+	if result.silentAt = 0; message.Status == StatusOK {
+		result.silentAt = now
+	}
+	if message.Index > result.revokedEpoch {
+		result.revokedEpoch, result.grantedAt = message.Index, now-message.GrantAge
+	}
+	if t.fenceReports[arbiter] = result; !wasSilent && t.areMembersSilent() {
+		t.fenceSentAt = 0
+	}
+}
+
+func (t *takeover) reachesMember() bool { return t.node.readClock()-t.reachedAt < failureTimeout }
+
+// areMembersSilent reports whether the arbiters that hear no member are enough to end the lease.
+func (t *takeover) areMembersSilent() bool {
+	arbiters, silentCount := t.channel.state.RegionLease.Arbiters, 0
+	for _, arbiter := range arbiters {
+		if t.node.readClock()-t.fenceReports[arbiter].silentAt < failureTimeout {
+			silentCount++
+		}
+	}
+	return !t.reachesMember() && silentCount >= calculateRevocationQuorum(len(arbiters))
+}
+
+// findLastGrant returns a time after which the writer has had no quorum of grants, and never will.
+func (t *takeover) findLastGrant() (grantedAt time.Duration, isRevoked bool) {
+	lease := t.channel.state.RegionLease
+	var grantTimes []time.Duration
+	for _, arbiter := range lease.Arbiters {
+		if result := t.fenceReports[arbiter]; result.revokedEpoch >= lease.Epoch {
+			grantTimes = append(grantTimes, result.grantedAt)
+		}
+	}
+	quorum := calculateRevocationQuorum(len(lease.Arbiters))
+	if len(grantTimes) < quorum {
+		return 0, false
+	}
+	slices.Sort(grantTimes)
+	return grantTimes[quorum-1], true
+}
+
+// advanceFence reports whether the generation may be abandoned without a report.
+func (t *takeover) advanceFence() (isFenced bool) {
+	n, state, now := t.node, &t.channel.state, t.node.readClock()
+	// Within a region, a member answers sooner than an arbiter could.
+	if t.reachesMember() || len(state.RegionLease.Arbiters) == 0 || state.findMember(n.self.Name) >= 0 || !t.isDistant() && now-t.startedAt < suspicionTimeout {
+		return false
+	}
+	if grantedAt, isRevoked := t.findLastGrant(); isRevoked && t.areMembersSilent() && now-grantedAt >= calculateFenceDelay(regionLeaseDuration) {
+		isFenced, t.leaseEnd = true, grantedAt+regionLeaseDuration
+	}
+	if now-t.fenceSentAt >= n.getRetryInterval() {
+		t.fenceSentAt = now
+		var epoch uint64
+		// Only a write to etcd restores a revoked lease, so a long outage of etcd must not be the time to revoke one.
+		if t.areMembersSilent() && now-n.stateConfirmedAt < leaseDuration {
+			epoch = state.RegionLease.Epoch
+		}
+		for _, arbiter := range state.RegionLease.Arbiters {
+			n.send(arbiter.Name, &Message{Type: TypeFenceRequest, Key: t.key, TargetBootID: arbiter.BootID, Members: state.Members, Index: epoch})
+		}
+	}
+	return isFenced
+}
+
+// measureFencedDuration returns WriterInfo.FencedDuration. t may be nil.
+func (t *takeover) measureFencedDuration() time.Duration {
+	if t == nil || t.leaseEnd == 0 {
+		return 0
+	}
+	return t.node.readClock() - t.leaseEnd
+}
+
+// findOwnLease returns the lease from which the next generation's is selected.
+func (t *takeover) findOwnLease() RegionLease {
+	if t.isDistant() {
+		return RegionLease{}
+	}
+	return t.channel.state.RegionLease
+}

@@ -1,0 +1,262 @@
+package partlog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+)
+
+// The members of a generation are in one region, so none reports if that region is lost. The writer therefore also holds a lease from
+// origins of other regions, without which it neither commits nor passes a barrier. It renews the lease in the background and for all of
+// its channels at once, so no commit waits for it. region_fence.go has the other side. See journal/region-loss.md.
+
+const (
+	// With two arbiters in each of two regions, the writer outlasts the loss of either region or link, and a takeover that of one arbiter.
+	arbitersPerRegion     = 2
+	maxRegionArbiterCount = 4
+	// regionCandidateCount origins of each other region are asked for grants, and as many again while those are unusable.
+	regionCandidateCount = 3
+	// regionSilenceTimeout is suspicionTimeout between regions. It covers the retransmission of one segment.
+	regionSilenceTimeout = 600 * time.Millisecond
+	// arbiterRankingKey gives all origins the same candidates, so a takeover already has connections to a lost writer's arbiters.
+	arbiterRankingKey = "arbiters"
+)
+
+// RegionLease names the processes in other regions of which half must keep granting the writer's lease. Without any, the writer needs
+// no grant, and cannot be replaced while its region is unreachable.
+type RegionLease struct {
+	// Epoch is what a takeover revokes, for all channels of the writer's process. A writer that survives continues with a higher one.
+	Epoch    uint64   `json:"epoch"`
+	Arbiters []Member `json:"arbiters"`
+}
+
+// regionArbiter is a writer's view of a process in another region.
+type regionArbiter struct {
+	Member
+	region string
+	health Health
+	// grantedAt is when the newest granted request was sent, and answeredAt when the last reply arrived.
+	grantedAt, answeredAt time.Duration
+	roundTrip             time.Duration
+	revokedEpoch          uint64
+}
+
+// regionLeases is a node's side as a writer.
+type regionLeases struct {
+	// rankedOrigins holds the origins of each other region, in alternating zones.
+	rankedOrigins [][]topology.Node
+	// arbiters are the candidates in alternating regions, and then the others that this node's writers name.
+	arbiters         []*regionArbiter
+	arbitersByMember map[Member]*regionArbiter
+	// answeredAt is the arrival of the last reply from another region, or 0.
+	answeredAt  time.Duration
+	requestedAt time.Duration
+}
+
+// leaseProposal is a writer's change of its RegionLease. etcd may apply it at any time while the state has revision.
+type leaseProposal struct {
+	lease    RegionLease
+	revision int64
+}
+
+func (n *Node) rankDistantOrigins() {
+	ranked, indexes := [][]topology.Node(nil), map[string]int{}
+	for _, origin := range topology.RankNodes(arbiterRankingKey, n.origins) {
+		if origin.Region == n.config.Self.Region {
+			continue
+		}
+		if _, isKnown := indexes[origin.Region]; !isKnown {
+			indexes[origin.Region], ranked = len(ranked), append(ranked, nil)
+		}
+		ranked[indexes[origin.Region]] = append(ranked[indexes[origin.Region]], origin)
+	}
+	for index := range ranked {
+		ranked[index] = topology.InterleaveZones(ranked[index], func(origin topology.Node) string { return origin.Zone })
+	}
+	n.regionLeases.rankedOrigins = ranked
+	n.updateRegionArbiters()
+}
+
+// updateRegionArbiters selects the processes that this node asks for grants.
+func (n *Node) updateRegionArbiters() {
+	l := &n.regionLeases
+	if len(l.rankedOrigins) == 0 && len(l.arbiters) == 0 {
+		return
+	}
+	previous := l.arbitersByMember
+	l.arbiters, l.arbitersByMember = nil, map[Member]*regionArbiter{}
+	addArbiter := func(member Member, region string) *regionArbiter {
+		if l.arbitersByMember[member] == nil {
+			l.arbitersByMember[member] = cmp.Or(previous[member], &regionArbiter{Member: member, region: region})
+			l.arbiters = append(l.arbiters, l.arbitersByMember[member])
+		}
+		return l.arbitersByMember[member]
+	}
+	for _, origins := range l.rankedOrigins {
+		for index, usableCount := 0, 0; index < min(len(origins), 2*regionCandidateCount) && usableCount < regionCandidateCount; index++ {
+			if n.isUsableArbiter(addArbiter(Member{Name: origins[index].Name, BootID: origins[index].BootID}, origins[index].Region)) {
+				usableCount++
+			}
+		}
+	}
+	l.arbiters = topology.InterleaveZones(l.arbiters, func(a *regionArbiter) string { return a.region })
+	for _, c := range n.activeChannels {
+		if w := c.writer; w != nil {
+			for _, member := range slices.Concat(c.state.RegionLease.Arbiters, w.getProposedLease().Arbiters) {
+				addArbiter(member, "")
+			}
+		}
+	}
+}
+
+func (n *Node) isSilentArbiter(a *regionArbiter) bool {
+	return a.answeredAt == 0 || n.measureSilence(a.answeredAt) > regionSilenceTimeout
+}
+
+func (n *Node) isUsableArbiter(a *regionArbiter) bool {
+	return a.grantedAt != 0 && !n.isSilentArbiter(a) && a.health != HealthDraining
+}
+
+// requestRegionLeases asks no grant of a silent arbiter, only a reply. A writer that receives nothing thus counts as silent too.
+func (n *Node) requestRegionLeases() {
+	n.regionLeases.requestedAt = n.readClock()
+	for _, a := range n.regionLeases.arbiters {
+		request := &Message{Type: TypeRegionLeaseRequest, Probe: Probe{SentAt: n.readClock()}}
+		if n.isSilentArbiter(a) {
+			request.Status = StatusRefused
+		}
+		n.send(a.Name, request)
+	}
+}
+
+func (n *Node) handleRegionLeaseGrant(message *Message) {
+	a, now := n.regionLeases.arbitersByMember[message.Sender], n.readClock()
+	if a == nil || message.TargetBootID != n.self.BootID { // A grant for an earlier process has a time on another clock.
+		return
+	}
+	n.regionLeases.answeredAt = now
+	a.health, a.answeredAt, a.roundTrip, a.revokedEpoch = message.Health, now, now-message.Probe.SentAt, max(a.revokedEpoch, message.Index)
+	if message.Status == StatusOK {
+		a.grantedAt = max(a.grantedAt, message.Probe.SentAt)
+	}
+}
+
+// findRegionLeaseEnd returns the time from which the writer may neither commit nor pass a barrier. A takeover revokes whichever lease
+// etcd has, so a proposed one must hold too.
+func (w *Writer) findRegionLeaseEnd() time.Duration {
+	return min(w.node.calculateLeaseEnd(w.channel.state.RegionLease), w.node.calculateLeaseEnd(w.getProposedLease()))
+}
+
+func (n *Node) calculateLeaseEnd(lease RegionLease) time.Duration {
+	if len(lease.Arbiters) == 0 {
+		return n.readClock() + leaseDuration
+	}
+	var grantTimes [maxRegionArbiterCount]time.Duration
+	for index, member := range lease.Arbiters {
+		if a := n.regionLeases.arbitersByMember[member]; a != nil && a.revokedEpoch < lease.Epoch {
+			grantTimes[index] = a.grantedAt
+		}
+	}
+	slices.Sort(grantTimes[:])
+	return grantTimes[maxRegionArbiterCount-calculateGrantQuorum(len(lease.Arbiters))] + regionLeaseDuration
+}
+
+// getProposedLease returns the lease that etcd may still accept, or the zero value.
+func (w *Writer) getProposedLease() RegionLease {
+	if w.leaseProposal.revision != w.channel.revision {
+		return RegionLease{}
+	}
+	return w.leaseProposal.lease
+}
+
+// selectRegionLease returns the lease that should follow current. Arbiters of a lost region stay while the others form a quorum, so
+// that loss causes no write to etcd.
+func (n *Node) selectRegionLease(current RegionLease) RegionLease {
+	rankArbiter := func(a *regionArbiter) int {
+		switch isCurrent, isUsable := slices.Contains(current.Arbiters, a.Member), n.isUsableArbiter(a); {
+		case isCurrent && isUsable:
+			return 0
+		case isUsable && n.readClock()-a.grantedAt < regionSilenceTimeout:
+			return 1
+		case isCurrent:
+			return 2
+		}
+		return -1
+	}
+	var selected []*regionArbiter
+	for rank := range 3 {
+		for _, a := range n.regionLeases.arbiters {
+			isTaken := slices.ContainsFunc(selected, func(other *regionArbiter) bool { return other.Name == a.Name })
+			if rankArbiter(a) == rank && !isTaken && len(selected) < maxRegionArbiterCount && countInRegion(selected, a.region) < arbitersPerRegion {
+				selected = append(selected, a)
+			}
+		}
+	}
+	// If etcd has answered since, the silence is the arbiters' fault, and not a partition of this region.
+	isLost := func(a *regionArbiter) bool {
+		return n.isSilentArbiter(a) && n.stateConfirmedAt > a.answeredAt+suspicionTimeout
+	}
+	if working := slices.DeleteFunc(slices.Clone(selected), isLost); len(working) < calculateGrantQuorum(len(selected)) {
+		selected = working
+	}
+	var next RegionLease
+	for _, a := range selected {
+		next.Arbiters, next.Epoch = append(next.Arbiters, a.Member), max(next.Epoch, current.Epoch, a.revokedEpoch+1)
+	}
+	slices.SortFunc(next.Arbiters, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
+	return next
+}
+
+func countInRegion(arbiters []*regionArbiter, region string) (count int) {
+	for _, a := range arbiters {
+		if a.region == region {
+			count++
+		}
+	}
+	return count
+}
+
+// maintainRegionLease replaces failed arbiters and a revoked epoch. The generation continues meanwhile.
+func (w *Writer) maintainRegionLease() {
+	n, c := w.node, w.channel
+	current, workingCount, usableCount := c.state.RegionLease, 0, 0
+	if len(n.regionLeases.arbiters) == 0 || c.state.IsClosing || w.isFrozen() || !c.canPropose() {
+		return
+	}
+	for _, member := range current.Arbiters {
+		a := n.regionLeases.arbitersByMember[member]
+		if a == nil {
+			return // updateRegionArbiters adds it.
+		}
+		if !n.isSilentArbiter(a) && a.revokedEpoch < current.Epoch {
+			if workingCount++; n.isUsableArbiter(a) {
+				usableCount++
+			}
+		}
+	}
+	if w.leaseProposal.revision != c.revision {
+		if usableCount == maxRegionArbiterCount {
+			return
+		}
+		next, level := n.selectRegionLease(current), priorityRepair
+		if workingCount < calculateGrantQuorum(len(current.Arbiters)) {
+			level = priorityUrgent
+		}
+		if next.Epoch == current.Epoch && slices.Equal(next.Arbiters, current.Arbiters) || !n.areStatesFresh() || !n.budget.allows(level, n.readClock()) {
+			return
+		}
+		n.budget.spend(level, len(n.origins), n.readClock())
+		w.leaseProposal = leaseProposal{next, c.revision}
+	}
+	state := c.state
+	state.RegionLease = w.leaseProposal.lease
+	c.propose(state)
+}
+
+// isRegionCutOff reports whether the other regions and etcd have become silent together.
+func (n *Node) isRegionCutOff() bool {
+	answeredAt := n.regionLeases.answeredAt
+	return answeredAt != 0 && n.measureSilence(answeredAt) > regionSilenceTimeout && n.stateConfirmedAt <= answeredAt+suspicionTimeout
+}
