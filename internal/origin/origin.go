@@ -163,6 +163,8 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 	switch {
 	case errors.Is(err, partlog.ErrAtCapacity):
 		return native.NewRefusal(native.ReasonAtCapacity, "%v", err)
+	case errors.Is(err, partlog.ErrRegionCutOff):
+		return native.NewRefusal(native.ReasonIsolated, "%v", err)
 	case errors.Is(err, partlog.ErrPending):
 		return native.NewRefusal(native.ReasonPending, "%v", err)
 	case errors.Is(err, partlog.ErrTimedOut):

@@ -168,9 +168,7 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 		reason := ErrUnavailable
 		if c.isWaitingForCPU() {
 			reason = ErrOverloaded
-		} else if c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose() || c.takeover != nil && c.takeover.isQueued) {
-			reason = ErrPending
-		} else if c.takeover != nil && c.takeover.isDistant() { // It cancels itself if it makes no progress.
+		} else if c.isTakeoverPending() {
 			reason = ErrPending
 		}
 		request.done(nil, fmt.Errorf("%w: the takeover of %q did not finish in %v", reason, c.name, failureTimeout))
@@ -183,6 +181,12 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 		return false
 	}
 	return true
+}
+
+// isTakeoverPending reports whether another origin would be no faster. A takeover from another region cancels itself if it makes no progress.
+func (c *channel) isTakeoverPending() bool {
+	t := c.takeover
+	return t != nil && t.isDistant() || c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose() || t != nil && t.isQueued)
 }
 
 // cancelTakeover ends a takeover that has changed nothing, and fails the requests that wait for it.

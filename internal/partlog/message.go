@@ -83,7 +83,7 @@ const (
 	// TypeRegionLeaseGrant echoes Status and Probe for the process TargetBootID. Its Index is the highest revoked epoch. Neither has a Key.
 	TypeRegionLeaseRequest
 	TypeRegionLeaseGrant
-	// TypeFenceRequest asks the arbiter TargetBootID whether it hears Members, and revokes the epochs of the first of them up to Index.
+	// TypeFenceRequest asks the arbiter TargetBootID whether it hears Members, and if not to revoke the first one's epochs up to Index.
 	// TypeFenceReply echoes TargetBootID, and has StatusOK if all are silent, the highest revoked epoch in Index, and its GrantAge.
 	TypeFenceRequest
 	TypeFenceReply

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A takeover that reaches no member asks the arbiters of the RegionLease. If more than half of them hear no member either, it revokes
-// the lease there, waits until their last grants have expired, and starts a new timeline. That time has mostly passed already, and
+// A takeover that reaches no member asks the arbiters of the RegionLease. Each that hears no member either revokes the lease. Once
+// more than half have, the takeover waits until their last grants have expired, and starts a new timeline. That time has mostly passed already, and
 // nothing is written to etcd before, so the fence runs during etcd's election.
 
 // regionGrants is a node's side as an arbiter.
@@ -38,15 +38,15 @@ func (n *Node) handleFenceRequest(request *Message) {
 	for _, member := range request.Members {
 		heardAt = max(heardAt, g.grantedAt[member.Name])
 	}
-	revocation := g.revocations[writer]
+	revocation, isSilent := g.revocations[writer], n.measureSilence(heardAt) >= regionSilenceTimeout
 	if request.TargetBootID != n.self.BootID { // The arbiter ended before this process started.
 		revocation = epochRevocation{request.Index, clockOffset}
-	} else if request.Index > revocation.epoch {
+	} else if isSilent && request.Index > revocation.epoch {
 		revocation = epochRevocation{request.Index, max(g.grantedAt[writer.Name], clockOffset)}
 		g.revocations[writer] = revocation
 	}
 	response := &Message{Type: TypeFenceReply, TargetBootID: request.TargetBootID, Index: revocation.epoch, GrantAge: n.readClock() - revocation.grantedAt}
-	if n.measureSilence(heardAt) < regionSilenceTimeout {
+	if !isSilent {
 		response.Status = StatusRefused
 	}
 	n.reply(request, response)
@@ -76,16 +76,14 @@ func (t *takeover) handleFenceReply(message *Message) {
 		t.fenceReports = map[Member]fenceReport{}
 	}
 	now, arbiter := t.node.readClock(), Member{Name: message.Sender.Name, BootID: message.TargetBootID}
-	result, wasSilent := t.fenceReports[arbiter], t.areMembersSilent()
+	result := t.fenceReports[arbiter]
 	if result.silentAt = 0; message.Status == StatusOK {
 		result.silentAt = now
 	}
 	if message.Index > result.revokedEpoch {
 		result.revokedEpoch, result.grantedAt = message.Index, now-message.GrantAge
 	}
-	if t.fenceReports[arbiter] = result; !wasSilent && t.areMembersSilent() {
-		t.fenceSentAt = 0
-	}
+	t.fenceReports[arbiter] = result
 }
 
 func (t *takeover) reachesMember() bool { return t.node.readClock()-t.reachedAt < failureTimeout }
@@ -132,7 +130,7 @@ func (t *takeover) advanceFence() (isFenced bool) {
 		t.fenceSentAt = now
 		var epoch uint64
 		// Only a write to etcd restores a revoked lease, so a long outage of etcd must not be the time to revoke one.
-		if t.areMembersSilent() && now-n.stateConfirmedAt < leaseDuration {
+		if now-n.stateConfirmedAt < leaseDuration {
 			epoch = state.RegionLease.Epoch
 		}
 		for _, arbiter := range state.RegionLease.Arbiters {
