@@ -97,6 +97,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.TextVar(&f.options.SourcePrefix, "source-prefix", netip.Prefix{}, "this machine's IPv4 `addresses` that viewers connect from, such as 127.64.0.0/10")
 	flags.StringVar(&f.only, "only", "", `run only the "encoders" or only the "viewers"`)
 	flags.StringVar(&f.startTime, "start-time", "", "common start of all shards, in RFC 3339 or seconds since 1970")
+	flags.IntVar(&f.options.Shard.Region, "region", 0, "`number` of the region in which this process's viewers are, near the first --playback-url")
 	flags.StringVar(&f.options.Location, "location", "", "location of the viewers' edges, or with --only encoders, of the origins to try first")
 }
 

@@ -29,7 +29,7 @@ func newBenchMachineCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.Var(&options.Shard, "shard", "this machine among those that carry load, counted from 0; a control machine uses only the count")
 	flags.StringVar(&options.Host, "host", "", "this machine's address")
-	flags.StringSliceVar(&options.ControlHosts, "control-hosts", nil, "addresses of the machines that run only a control node")
+	flags.StringSliceVar(&options.ControlHosts, "control-hosts", nil, "addresses of the machines that run a control node, and without regions nothing else")
 	flags.StringVar(&options.CredentialDirectory, "credentials", "", "directory with the ca.crt, ca.key and admin-token of all machines")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "new directory for the nodes' data and logs")
 	flags.StringVar(&options.OutputDirectory, "output-dir", "", "directory for the histories and the mergeable results")

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"vaselka/internal/transport/wire"
 )
 
@@ -28,10 +30,15 @@ type parentLink struct {
 	connections           *bundle
 	// barrierConn exists only while barriers are isolated.
 	barrierConn *wire.Conn
+	// crossRegionBytes is nil within a region.
+	crossRegionBytes prometheus.Counter
 }
 
 func (n *Node) connect(target *parent) link {
 	l := &parentLink{node: n, target: target, peerName: target.node.Name, peerAddress: target.node.PeerAddress}
+	if n.tree.isInOtherRegion(target.node) {
+		l.crossRegionBytes = n.tree.metrics.crossRegionBytes.WithLabelValues(target.node.Region)
+	}
 	conn := n.config.Dialer.Connect(l.peerAddress, mediaService, linkOptions)
 	l.connections = newBundle(conn)
 	go func() {
@@ -100,6 +107,9 @@ func (l *parentLink) handleMessage(received wire.Message) error {
 		return err
 	}
 	n.tree.metrics.receivedBytes.Add(float64(len(received.Body)))
+	if l.crossRegionBytes != nil {
+		l.crossRegionBytes.Add(float64(len(received.Body)))
+	}
 	if decoded.messageType == typeRecord {
 		n.tree.metrics.receivedRecordCount.Inc()
 	}

@@ -6,13 +6,14 @@ import (
 )
 
 type metrics struct {
-	channelCount, shedChannelCount prometheus.Gauge
-	parentChangeCount              prometheus.Counter
-	receivedRecordCount            prometheus.Counter
-	receivedBytes                  prometheus.Counter
-	sentRecordCount                prometheus.Counter
-	sentBytes                      prometheus.Counter
-	droppedChildCount              prometheus.Counter
+	channelCount, shedChannelCount, detourCount prometheus.Gauge
+	crossRegionBytes                            *prometheus.CounterVec
+	parentChangeCount                           prometheus.Counter
+	receivedRecordCount                         prometheus.Counter
+	receivedBytes                               prometheus.Counter
+	sentRecordCount                             prometheus.Counter
+	sentBytes                                   prometheus.Counter
+	droppedChildCount                           prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -27,6 +28,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		shedChannelCount: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "vaselka_fanout_shed_channels", Help: "Channels with a rung that this node's far link to its parent cannot carry in time.",
 		}),
+		detourCount: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "vaselka_fanout_detour_channels", Help: "Channels that this relay receives through another region's relay, because it cannot reach their writers.",
+		}),
+		crossRegionBytes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "vaselka_fanout_cross_region_bytes_total", Help: "Message bytes received from parents in another region, by that region.",
+		}, []string{"source_region"}),
 		parentChangeCount:   newCounter("parent_changes_total", "Choices of a parent for a channel, the first included."),
 		receivedRecordCount: newCounter("received_records_total", "Records received from parents."),
 		receivedBytes:       newCounter("received_bytes_total", "Message bytes received from parents."),

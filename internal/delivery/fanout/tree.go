@@ -208,10 +208,13 @@ func (t *tree) advance(now time.Duration) {
 		t.refreshParents(now)
 		t.connectStandbyParents(now)
 		channels, t.windowCount, t.absentCount = t.channelList, 0, 0
-		shedCount := 0
+		shedCount, detourCount := 0, 0
 		for _, state := range channels {
 			if state.shedding.rungs != 0 {
 				shedCount++
+			}
+			if state.route.isDetour {
+				detourCount++
 			}
 			if len(state.window) > 0 {
 				t.windowCount++
@@ -221,6 +224,7 @@ func (t *tree) advance(now time.Duration) {
 			}
 		}
 		t.metrics.shedChannelCount.Set(float64(shedCount))
+		t.metrics.detourCount.Set(float64(detourCount))
 	}
 	if !t.isRoot() && len(channels) > 0 {
 		t.sendBarriers(now, channels, isPeriodic)

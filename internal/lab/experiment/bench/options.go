@@ -86,6 +86,8 @@ func (o *Options) validate(description *scenario.Scenario) error {
 	case len(ladder) > 0 && (len(ladder) != encoder.RungCount || ladder[0] < encoder.MinRungKbps || ladder[len(ladder)-1] > encoder.MaxRungKbps):
 		return fmt.Errorf("channels.ladder_kbps is %v, expected %d bitrates from %d to %d for the synthetic encoder",
 			ladder, encoder.RungCount, encoder.MinRungKbps, encoder.MaxRungKbps)
+	case o.Shard.Region < 0 || o.Shard.Region > description.Cluster.RegionCount || o.Shard.Region > 0 && o.Existing == nil:
+		return fmt.Errorf("--region is %d, expected an existing cluster and at most cluster.regions, which is %d", o.Shard.Region, description.Cluster.RegionCount)
 	case o.SourcePrefix.Addr().Is6():
 		return fmt.Errorf("--source-prefix is %v, expected IPv4", o.SourcePrefix)
 	case !o.isWholeRun() && o.Existing == nil:

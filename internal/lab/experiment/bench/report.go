@@ -57,6 +57,9 @@ type Report struct {
 	// EdgeIngressRatio is the bytes that edges received from their parents over those that viewers received.
 	EdgeIngressRatio float64         `json:"edge_ingress_ratio"`
 	Check            *checker.Report `json:"check,omitempty"`
+	// CrossRegionKbps is what nodes received from parents in other regions, and CrossingsPerRegion that over SingleCrossingKbps.
+	CrossRegionKbps    float64 `json:"cross_region_kbps,omitempty"`
+	CrossingsPerRegion float64 `json:"crossings_per_region,omitempty"`
 	// Windows starts with the whole run; see AddWindows.
 	Windows []Period `json:"windows"`
 	Seconds []Period `json:"seconds"`
@@ -107,6 +110,7 @@ func buildReport(results []*ShardResult) *Report {
 	built.TimerDelay = summarizeDelays(load.TimerDelays.Sum())
 	built.addPeriods()
 	built.addMachines(results)
+	built.addCrossings(built.SingleCrossingKbps)
 	built.DeliveryDelay, built.SocketDelay = built.Windows[0].DeliveryDelay, built.Windows[0].SocketDelay
 	if load.Traffic.BodyBytes > 0 {
 		built.EdgeIngressRatio = built.Roles[string(topology.RoleEdge)].ReceivedBytes / float64(load.Traffic.BodyBytes)

@@ -29,6 +29,8 @@ type RunIdentity struct {
 	Protocol        scenario.Protocol `json:"protocol"`
 	StartTime       time.Time         `json:"start_time"`
 	DurationSeconds float64           `json:"duration_seconds"`
+	// SingleCrossingKbps is the result of computeCrossingKbps.
+	SingleCrossingKbps int `json:"single_crossing_kbps,omitempty"`
 }
 
 // NodeUsage is the consumption of one node during the run.
@@ -73,6 +75,7 @@ func (r *run) newShardResult() *ShardResult {
 		RunIdentity: RunIdentity{
 			Scenario: r.scenario.Name, ScenarioHash: hex.EncodeToString(hash[:8]), Protocol: r.scenario.Protocol,
 			StartTime: r.options.StartTime.UTC().Truncate(time.Millisecond), DurationSeconds: r.scenario.Duration.Seconds(),
+			SingleCrossingKbps: computeCrossingKbps(r.scenario),
 		},
 	}
 	if r.population != nil {

@@ -260,7 +260,7 @@ func (r *run) measure(ctx context.Context) (_ *ShardResult, err error) {
 		result.Load, err = loadgen.Run(ctx, loadgen.Config{
 			Scenario: r.scenario, Population: r.population, Shard: r.options.Shard, StartTime: r.startTime,
 			PlaybackURLs: r.endpoints.PlaybackURLs, Location: r.options.Location, SourcePrefix: r.options.SourcePrefix, TLSConfig: r.tlsConfig,
-			WorkerCount: r.options.WorkerCount, Recorder: r.recorder, Progress: r.options.Progress,
+			Regions: r.describeRegions(), WorkerCount: r.options.WorkerCount, Recorder: r.recorder, Progress: r.options.Progress,
 		})
 	default:
 		<-runContext.Done()

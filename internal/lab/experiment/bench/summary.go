@@ -27,6 +27,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	if err := r.writeRoles(output); err != nil {
 		return err
 	}
+	r.writeCrossings(output)
 	if err := r.writeMachines(output); err != nil {
 		return err
 	}

@@ -59,6 +59,14 @@ func Run(ctx context.Context, description *scenario.Scenario, options Options) e
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if m.Host == m.ControlHosts[0] {
+		if err := m.serveBarriers(ctx); err != nil {
+			return err
+		}
+		defer m.barrierServer.Close()
+	}
 	if m.nodeCores = cores; m.isControl() {
 		return m.runControl(ctx)
 	}
@@ -73,21 +81,19 @@ func (m *machine) barrierAddress() string {
 	return net.JoinHostPort(m.ControlHosts[0], strconv.Itoa(m.BasePort-1))
 }
 
-func (m *machine) runControl(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if m.Host == m.ControlHosts[0] {
-		listener, err := net.Listen("tcp", m.barrierAddress())
-		if err != nil {
-			return err
-		}
-		barriers := newBarrierServer()
-		server := &http.Server{Handler: barriers}
-		defer server.Close()
-		m.barrierServer = server
-		go barriers.run(ctx, m.Shard.Count)
-		go func() { _ = server.Serve(listener) }() // It ends with Close.
+func (m *machine) serveBarriers(ctx context.Context) error {
+	listener, err := net.Listen("tcp", m.barrierAddress())
+	if err != nil {
+		return err
 	}
+	barriers := newBarrierServer()
+	m.barrierServer = &http.Server{Handler: barriers}
+	go barriers.run(ctx, m.Shard.Count)
+	go func() { _ = m.barrierServer.Serve(listener) }() // It ends with Close.
+	return nil
+}
+
+func (m *machine) runControl(ctx context.Context) error {
 	if err := m.startNodes(ctx); err != nil {
 		return err
 	}
@@ -126,6 +132,11 @@ func (m *machine) runLoad(ctx context.Context) (err error) {
 	}
 	if !m.CrossesNetwork {
 		endpoints.NearbyIngestAddresses = []string{m.self.IngestAddress}
+	}
+	if m.getRegion() > 0 {
+		endpoints.NearbyIngestAddresses = m.cluster.ListIngestAddresses()
+		endpoints.IngestAddresses = slices.Concat(endpoints.NearbyIngestAddresses, slices.Delete(endpoints.IngestAddresses, m.rank, m.rank+1))
+		defer wait.Sleep(ctx, stragglerTimeout/2) // The other regions need this one's control node until they have stopped.
 	}
 	return m.runBench(ctx, bench.Options{Existing: endpoints, Shard: scenario.Shard{Index: m.rank, Count: len(m.participants)}, RunsEncoders: true})
 }
@@ -189,21 +200,29 @@ func (m *machine) Run(ctx context.Context, recorder *history.Recorder) error {
 	if m.isControl() {
 		return m.injectFaults(runContext, nil)
 	}
-	origin := m.cluster.ListNodes(topology.RoleOrigin)[0]
-	auditor := storeaudit.New(origin.Name, origin.DataDirectory, recorder)
-	auditor.SequenceInterval = auditedSequenceInterval
 	var group errgroup.Group
+	for _, origin := range m.cluster.ListNodes(topology.RoleOrigin) {
+		auditor := storeaudit.New(origin.Name, origin.DataDirectory, recorder)
+		auditor.SequenceInterval = auditedSequenceInterval
+		group.Go(func() error {
+			auditor.Run(runContext)
+			return nil
+		})
+	}
 	group.Go(func() error {
 		return m.runViewers(ctx, viewerPlan{m.ScenarioPath, m.OutputDirectory, m.startTime, m.scenario.Duration})
 	})
 	group.Go(func() error { return m.injectFaults(runContext, recorder) })
-	auditor.Run(runContext)
 	return group.Wait()
 }
 
 func (m *machine) injectFaults(ctx context.Context, recorder *history.Recorder) error {
+	inject := m.loseZone
+	if m.getRegion() > 0 {
+		inject = m.loseRegion
+	}
 	for index, fault := range m.scenario.Faults {
-		if err := m.loseZone(ctx, fault, 1+index*m.Shard.Count+m.Shard.Index, recorder); err != nil {
+		if err := inject(ctx, fault, 1+index*m.Shard.Count+m.Shard.Index, recorder); err != nil {
 			return fmt.Errorf("faults[%d]: %w", index, err)
 		}
 	}

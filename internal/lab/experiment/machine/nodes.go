@@ -35,6 +35,9 @@ func (m *machine) startNodes(ctx context.Context) (err error) {
 		},
 		Host: m.Host, NamePrefix: m.machineName() + "-", ConfigureNode: m.configureNode, NodeFlags: m.NodeFlags,
 	}
+	if m.getRegion() > 0 {
+		config.NodeCounts = m.countRegionalNodes()
+	}
 	if m.isControl() {
 		for role := range config.NodeCounts {
 			config.NodeCounts[role] = 0
@@ -56,6 +59,14 @@ func (m *machine) configureNode(node *launcher.NodeConfig) {
 	node.ExtraArguments = append(node.ExtraArguments, "--allow-public-metrics")
 	if node.Role == topology.RoleOrigin || node.Role == topology.RoleIngest {
 		node.ExtraArguments = append(node.ExtraArguments, "--allow-cleartext-ingest")
+	}
+	if region := m.getRegion(); region > 0 {
+		// Each origin keeps its own Machine, so that one machine can stand for a region.
+		node.Region, node.CommandPrefix = launcher.FormatRegion(region-1), m.nodeCores.BuildCommandPrefix()
+		if node.Role == topology.RoleEdge || node.Role == topology.RoleRouter {
+			node.Location = m.location()
+		}
+		return
 	}
 	if node.Role == topology.RoleControl {
 		return

@@ -23,7 +23,7 @@ type Options struct {
 	ScenarioPath, TraceDirectory string
 	// Shard numbers this machine among those that carry load.
 	Shard scenario.Shard
-	// Host is this machine's address. A machine whose Host is in ControlHosts runs a control node and nothing else.
+	// Host is this machine's address. A machine whose Host is in ControlHosts runs a control node, and without regions nothing else.
 	Host         string
 	ControlHosts []string
 	// BasePort is the same on all machines. The first control machine serves the barriers on the port below it.
@@ -45,13 +45,16 @@ type Options struct {
 	Progress  io.Writer
 }
 
-func (o *Options) isControl() bool { return slices.Contains(o.ControlHosts, o.Host) }
+// isControl reports that the machine runs only a control node.
+func (m *machine) isControl() bool {
+	return m.getRegion() == 0 && slices.Contains(m.ControlHosts, m.Host)
+}
 
-func (o *Options) machineName() string {
-	if index := slices.Index(o.ControlHosts, o.Host); index >= 0 {
-		return "c" + strconv.Itoa(index)
+func (m *machine) machineName() string {
+	if m.isControl() {
+		return "c" + strconv.Itoa(slices.Index(m.ControlHosts, m.Host))
 	}
-	return "m" + strconv.Itoa(o.Shard.Index)
+	return "m" + strconv.Itoa(m.Shard.Index)
 }
 
 // divideCores keeps the nodes' bursts from delaying the viewers' timers, and the viewers from starving the edges.
@@ -69,11 +72,11 @@ func (o *Options) divideCores(cores affinity.Cores) (nodeCores, viewerCores affi
 }
 
 // location is that of the machine's nodes, viewers and encoders.
-func (o *Options) location() string {
-	if o.CrossesNetwork {
+func (m *machine) location() string {
+	if m.CrossesNetwork {
 		return ""
 	}
-	return o.machineName()
+	return m.machineName()
 }
 
 func (o *Options) validate(description *scenario.Scenario) error {
@@ -82,6 +85,9 @@ func (o *Options) validate(description *scenario.Scenario) error {
 	}
 	if o.CalibrationDuration < 0 {
 		return fmt.Errorf("--calibration is %v, expected 0 or more", o.CalibrationDuration)
+	}
+	if description.Cluster.RegionCount > 0 {
+		return o.validateRegions(description)
 	}
 	if o.Shard.Count < zoneCount {
 		return fmt.Errorf("--shard is %v, expected at least %d machines, one per zone", o.Shard, zoneCount)

@@ -52,7 +52,9 @@ func (m *machine) runViewerProcess(ctx context.Context, plan viewerPlan, index i
 	var weights, playbackURLs []string
 	for rank, weight := range computeWeights(m.participants) {
 		weights = append(weights, slices.Repeat([]string{fmt.Sprintf("%.5g", weight)}, processCount)...)
-		if m.CrossesNetwork || rank == m.rank {
+		if rank == m.rank && !m.CrossesNetwork {
+			playbackURLs = slices.Insert(playbackURLs, 0, m.self.PlaybackURL)
+		} else if m.CrossesNetwork || m.getRegion() > 0 {
 			playbackURLs = append(playbackURLs, m.participants[rank].PlaybackURL)
 		}
 	}
@@ -64,7 +66,9 @@ func (m *machine) runViewerProcess(ctx context.Context, plan viewerPlan, index i
 		"--start-time="+plan.startTime.Format(time.RFC3339), "--workers="+strconv.Itoa(cmp.Or(m.WorkerCount, len(cores))),
 		"--playback-url="+strings.Join(playbackURLs, ","), "--ca-file="+m.cluster.AuthorityPath,
 		"--location="+m.location(), "--machine="+m.machineName(), "--output-dir="+plan.outputDirectory)
-	if !m.CrossesNetwork {
+	if region := m.getRegion(); region > 0 {
+		arguments = append(arguments, "--region="+strconv.Itoa(region))
+	} else if !m.CrossesNetwork {
 		arguments = append(arguments, "--source-prefix=127.64.0.0/10")
 	}
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)

@@ -53,6 +53,8 @@ type Report struct {
 	Links      []LinkReport       `json:"links,omitempty"`
 	// Audiences has the weights of the report's own Metrics.
 	Audiences map[string]AudienceReport `json:"audiences"`
+	// RegionPairs has the same weights, and the keys of FormatRegionPair.
+	RegionPairs map[string]AudienceReport `json:"region_pairs,omitempty"`
 	Series
 
 	result                      *Result
@@ -66,7 +68,7 @@ func Build(result *Result, weights map[string]float64) *Report {
 	report := &Report{
 		Metrics: computeMetrics(weighted, all), ViolationCount: int(all.Totals.ViolationCount), Weights: weights,
 		EqualWeights: computeMetrics(all, all), Sets: map[string]Metrics{}, Algorithms: map[string]Metrics{},
-		Audiences: map[string]AudienceReport{}, Series: computeSeries(weighted.Seconds),
+		Series: computeSeries(weighted.Seconds),
 		result: result, weightedSeconds: weighted.Seconds, allSeconds: all.Seconds,
 	}
 	for name, groups := range partitionGroups(result.Groups, getSet) {
@@ -79,11 +81,21 @@ func Build(result *Result, weights map[string]float64) *Report {
 	for _, link := range result.Links {
 		report.Links = append(report.Links, buildLinkReport(link, partitionGroups(result.Groups, getLink)[link.Name]))
 	}
-	for name, groups := range partitionGroups(result.Groups, getAudience) {
-		sum := sumGroups(groups, weights)
-		report.Audiences[name] = AudienceReport{computeMetrics(sum, sumGroups(groups, nil)), computeSeries(sum.Seconds)}
+	report.Audiences = buildAudienceReports(partitionGroups(result.Groups, getAudience), weights)
+	pairs := partitionGroups(result.Groups, func(group *Group) string { return group.Regions })
+	if delete(pairs, ""); len(pairs) > 0 {
+		report.RegionPairs = buildAudienceReports(pairs, weights)
 	}
 	return report
+}
+
+func buildAudienceReports(partitions map[string][]*Group, weights map[string]float64) map[string]AudienceReport {
+	reports := map[string]AudienceReport{}
+	for name, groups := range partitions {
+		sum := sumGroups(groups, weights)
+		reports[name] = AudienceReport{computeMetrics(sum, sumGroups(groups, nil)), computeSeries(sum.Seconds)}
+	}
+	return reports
 }
 
 func computeSeries(seconds []Second) Series {

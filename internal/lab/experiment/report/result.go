@@ -3,6 +3,7 @@
 package report
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -110,12 +111,19 @@ func (s *Second) add(other *Second, scale float64) {
 	}
 }
 
-// GroupKey names the viewers that have the same trace set, audience, player and shared link.
+// GroupKey names the viewers that have the same trace set, audience, player, shared link and regions.
 type GroupKey struct {
 	Set       string `json:"set"`
 	Audience  string `json:"audience,omitempty"`
 	Algorithm string `json:"abr"`
 	Link      string `json:"link,omitempty"`
+	// Regions is empty in a cluster of one region. See FormatRegionPair.
+	Regions string `json:"regions,omitempty"`
+}
+
+// FormatRegionPair names the viewers in one region of the hosts in one region, by the regions' numbers.
+func FormatRegionPair(hostRegion, viewerRegion int) string {
+	return fmt.Sprintf("region-%d to region-%d", hostRegion, viewerRegion)
 }
 
 // Group accumulates the viewers of one GroupKey.

@@ -58,6 +58,9 @@ func (r *Report) buildTables() []table {
 			viewers.Rows = append(viewers.Rows, r.Algorithms[name].formatRow("abr "+name))
 		}
 	}
+	for _, name := range sortKeys(r.RegionPairs) {
+		viewers.Rows = append(viewers.Rows, r.RegionPairs[name].formatRow(name))
+	}
 	totalName := "weighted mix"
 	if len(r.Sets) == 1 {
 		totalName = sortKeys(r.Sets)[0]

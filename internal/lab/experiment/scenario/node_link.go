@@ -12,7 +12,7 @@ const OtherNodes = "others"
 
 var nodeGroupPattern = regexp.MustCompile(`^(others|(control|ingest|origin|relay|edge|router)(-[1-9]\d*)?|(zone|region)-[1-9]\d*)$`)
 
-// NodeLink delays and drops the packets between two groups of nodes for the whole run. Viewers and encoders do not cross it.
+// NodeLink delays and drops the packets between two groups of nodes for the whole run. Viewers cross only those between regions.
 type NodeLink struct {
 	// Between holds two sides. Each is the name of a node, a role, a zone or a region, or OtherNodes.
 	Between   []string      `yaml:"between"`

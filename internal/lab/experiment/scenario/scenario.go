@@ -152,6 +152,8 @@ type Audience struct {
 	End   time.Duration `yaml:"end"`
 	// Channel is the number of the only channel that the audience watches, or 0 to choose by popularity.
 	Channel int `yaml:"channel"`
+	// Region is the number of the region in which the viewers are, or 0 for all in turn.
+	Region int `yaml:"region"`
 	// MeanStay is the mean of the exponentially distributed time after which a viewer leaves and a new viewer
 	// joins. With 0, viewers stay until End.
 	MeanStay time.Duration `yaml:"mean_stay"`
@@ -205,7 +207,7 @@ type History struct {
 // Cluster is the number of nodes per role in the local cluster. It is unused with an existing cluster.
 type Cluster struct {
 	// RegionCount, unless it is 0, gives each of that many regions the nodes below. They share the control nodes. Hosts take the
-	// regions in turn, and viewers use the routers of all.
+	// regions in turn. Viewers use the routers of their own region while those answer.
 	RegionCount  int `yaml:"regions"`
 	ControlCount int `yaml:"controls"`
 	OriginCount  int `yaml:"origins"`

@@ -39,6 +39,8 @@ type Viewer struct {
 	Arrival time.Duration
 	// ABR is a key of Audience.ABR, or empty for the default player.
 	ABR string
+	// Region counts from 1, and is 0 without regions.
+	Region int
 }
 
 // Schedule generates the sessions of one shard. A slot is one unit of an audience's size: it holds one session at a
@@ -58,6 +60,9 @@ func (s *Scenario) NewSchedule(shard Shard) *Schedule {
 		scenario:   s,
 		shard:      shard,
 		popularity: newPopularity(s.Channels, shard.findGroup()),
+	}
+	if s.Cluster.RegionCount > 0 { // The viewers of each region watch the hosts of all.
+		schedule.popularity = newPopularity(s.Channels, OnlyShard.findGroup())
 	}
 	for _, audience := range s.Audiences {
 		schedule.abrNames = append(schedule.abrNames, slices.Sorted(maps.Keys(audience.ABR)))
@@ -160,6 +165,7 @@ func (s *Slot) drawViewer(session Session) Viewer {
 		TraceOffsetDraw: s.random.Float64(),
 		Arrival:         session.Join,
 		ABR:             s.drawABR(s.schedule.abrNames[session.Audience]),
+		Region:          s.schedule.selectViewerRegion(s.audience, session.Slot),
 	}
 }
 

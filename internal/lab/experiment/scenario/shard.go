@@ -17,6 +17,8 @@ type Shard struct {
 	Weights []float64 `json:"-"`
 	// GroupSize consecutive shards, such as those of one machine, watch the same channels. 0 stands for 1.
 	GroupSize int `json:"-"`
+	// Region, unless it is 0, is the number of the region in which all of the shard's viewers are.
+	Region int `json:"-"`
 }
 
 // OnlyShard is the whole scenario.

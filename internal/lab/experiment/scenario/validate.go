@@ -127,7 +127,7 @@ func (c Cluster) validate(v *validator) {
 	requireRange(v, "cluster.origins", c.OriginCount, 2, maxNodeCount)
 	requireRange(v, "cluster.relays", c.RelayCount, 0, maxNodeCount)
 	requireRange(v, "cluster.edges", c.EdgeCount, 1, maxNodeCount)
-	requireRange(v, "cluster.regions", c.RegionCount, 0, maxNodeCount)
+	requireRange(v, "cluster.regions", c.RegionCount, 0, maxRegionCount)
 	requireRange(v, "cluster.ingests", c.IngestCount, 0, maxNodeCount)
 	requireRange(v, "cluster.archivers", c.ArchiverCount, 0, maxNodeCount)
 	requireRange(v, "cluster.routers", c.RouterCount, 1, maxNodeCount)
@@ -144,6 +144,7 @@ func (s *Scenario) validateAudience(v *validator, index int) {
 		fmt.Sprintf("a time before the end at %v", audience.End))
 	requireRange(v, path+"ramp", audience.Ramp, 0, max(0, audience.End-audience.Start))
 	requireRange(v, path+"channel", audience.Channel, 0, max(0, s.Channels.Count))
+	requireRange(v, path+"region", audience.Region, 0, max(0, s.Cluster.RegionCount))
 	if audience.MeanStay != 0 {
 		requireRange(v, path+"mean_stay", audience.MeanStay, minMeanInterval, maxDuration)
 	}

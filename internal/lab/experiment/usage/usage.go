@@ -24,6 +24,8 @@ type Usage struct {
 	ReceivedBytes       float64 `json:"received_bytes"`
 	SentBytes           float64 `json:"sent_bytes"`
 	ReceivedRecordCount float64 `json:"received_record_count,omitempty"`
+	// CrossRegionBytes is the part of ReceivedBytes from other regions.
+	CrossRegionBytes float64 `json:"cross_region_bytes,omitempty"`
 	// LateAnswerCount counts the blocking requests that an edge answered after the deadline of P3.
 	LateAnswerCount float64 `json:"late_answer_count,omitempty"`
 }
@@ -35,6 +37,7 @@ func (u Usage) Add(other Usage) Usage {
 		ResidentBytes:       u.ResidentBytes + other.ResidentBytes,
 		ReceivedBytes:       u.ReceivedBytes + other.ReceivedBytes,
 		SentBytes:           u.SentBytes + other.SentBytes,
+		CrossRegionBytes:    u.CrossRegionBytes + other.CrossRegionBytes,
 		ReceivedRecordCount: u.ReceivedRecordCount + other.ReceivedRecordCount,
 		LateAnswerCount:     u.LateAnswerCount + other.LateAnswerCount,
 	}
@@ -47,6 +50,7 @@ func (u Usage) Since(earlier Usage) Usage {
 		ResidentBytes:       u.ResidentBytes,
 		ReceivedBytes:       u.ReceivedBytes - earlier.ReceivedBytes,
 		SentBytes:           u.SentBytes - earlier.SentBytes,
+		CrossRegionBytes:    u.CrossRegionBytes - earlier.CrossRegionBytes,
 		ReceivedRecordCount: u.ReceivedRecordCount - earlier.ReceivedRecordCount,
 		LateAnswerCount:     u.LateAnswerCount - earlier.LateAnswerCount,
 	}
@@ -98,7 +102,7 @@ func Read(ctx context.Context, baseURL string) (Reading, error) {
 	reading := Reading{
 		Usage: Usage{
 			CPUSeconds: values[MetricCPUSeconds], ResidentBytes: values["process_resident_memory_bytes"],
-			ReceivedBytes: values[MetricReceivedBytes], SentBytes: values[MetricSentBytes],
+			ReceivedBytes: values[MetricReceivedBytes], SentBytes: values[MetricSentBytes], CrossRegionBytes: values["vaselka_fanout_cross_region_bytes_total"],
 			ReceivedRecordCount: values["vaselka_fanout_received_records_total"], LateAnswerCount: values[MetricLateAnswers],
 		},
 		StartTimeSeconds: values["process_start_time_seconds"], values: values,

@@ -34,10 +34,19 @@ func prepareLinks(links []scenario.NodeLink) error {
 			}
 			sender, receiver := formatSideName(index, side), formatSideName(index, 1-side)
 			fmt.Fprintf(&sets, "set %[1]s_clients { type mark; }\nset %[1]s_servers { type ipv4_addr; }\n", sender)
-			for _, match := range []string{
+			matches := []string{
 				fmt.Sprintf("ct direction original ct mark @%s_clients ct original ip daddr @%s_servers", sender, receiver),
 				fmt.Sprintf("ct direction reply ct mark @%s_clients ct original ip daddr @%s_servers", receiver, sender),
-			} {
+			}
+			// The viewers of a region have no connection mark, and their own addresses.
+			const viewerMatch = "ct direction %s ct mark 0 ct original ip saddr %v ct original ip daddr @%s_servers"
+			if number := parseRegionNumber(link.Between[side]); number > 0 {
+				matches = append(matches, fmt.Sprintf(viewerMatch, "original", scenario.GetViewerPrefix(number), receiver))
+			}
+			if number := parseRegionNumber(link.Between[1-side]); number > 0 {
+				matches = append(matches, fmt.Sprintf(viewerMatch, "reply", scenario.GetViewerPrefix(number), sender))
+			}
+			for _, match := range matches {
 				fmt.Fprintf(&rules, "%s tcp flags syn tcp option maxseg size set %d\n%[1]s meta mark set %[3]d accept\n", match, linkSegmentSize, mark)
 			}
 		}
@@ -48,6 +57,12 @@ func prepareLinks(links []scenario.NodeLink) error {
 		return err
 	}
 	return namespace.RunCommand("", "ip", "route", "add", "table", "local", "local", "127.1.0.0/16", "dev", "lo", "src", "127.1.255.1", "congctl", "cubic")
+}
+
+// parseRegionNumber returns 0 for a side that is no region.
+func parseRegionNumber(side string) (number int) {
+	_, _ = fmt.Sscanf(side, "region-%d", &number)
+	return number
 }
 
 func formatSideName(linkIndex, side int) string { return fmt.Sprintf("link%d_%d", linkIndex, side) }

@@ -75,7 +75,7 @@ func (w *worker) addProbes(sessions []scenario.Session) {
 			Slot: description.CountViewers() + index, Audience: model.Audience, Channel: model.Channel,
 			Join:  min(audience.Start+probeRamp*time.Duration(index)/time.Duration(description.ProbeCount), audience.End),
 			Leave: audience.End, IsRecorded: description.History.HasProbes,
-			Viewer: scenario.Viewer{Seed: model.Viewer.Seed + uint64(index)},
+			Viewer: scenario.Viewer{Seed: model.Viewer.Seed + uint64(index), Region: model.Viewer.Region},
 		}
 		isPending := true
 		w.addSlot(func() (scenario.Session, bool) {

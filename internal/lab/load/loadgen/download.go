@@ -161,6 +161,9 @@ func (d *download) finishBody() (document viewer.Document, err error) {
 	t, cache := d.transport, d.transport.network.cache
 	switch d.request.Kind {
 	case player.RequestMultivariant:
+		if d.transport.region != nil {
+			d.transport.aliasDialCount = 0
+		}
 		// Relative URIs depend on the playlist's URL, so it is part of the key.
 		body, url := d.text, d.request.Source.URL()
 		d.text = append(d.text, url...)

@@ -44,6 +44,8 @@ type Config struct {
 	// SourcePrefix, if valid, holds IPv4 addresses of this machine, of which each viewer takes one. With one address for
 	// all, connect spends milliseconds searching for a free port once half of the ports to a server are taken.
 	SourcePrefix netip.Prefix
+	// Regions is keyed by scenario.Viewer.Region, and may be nil.
+	Regions map[int]*Region
 	// TLSConfig holds the trusted authorities. The default is the system's.
 	TLSConfig *tls.Config
 	// WorkerCount is the number of event loops for viewers. Probes and recorded viewers have their own.

@@ -45,6 +45,9 @@ type session struct {
 // formatURL returns the multivariant playlist of a channel. Viewers are spread over the routers.
 func (c *Config) formatURL(planned scenario.Viewer, channel int) string {
 	baseURL := c.PlaybackURLs[planned.Seed%uint64(len(c.PlaybackURLs))]
+	if c.findRegion(planned) != nil {
+		baseURL = c.listRouterURLs(planned)[0]
+	}
 	playlistURL := baseURL + hls.PathPrefix + c.Scenario.Channels.FormatName(channel) + "/" + hls.MultivariantName
 	query := url.Values{}
 	if c.Location != "" {
@@ -54,11 +57,15 @@ func (c *Config) formatURL(planned scenario.Viewer, channel int) string {
 }
 
 func (c *Config) selectSourceAddress(planned scenario.Viewer) netip.Addr {
-	if !c.SourcePrefix.IsValid() {
+	prefix := c.SourcePrefix
+	if region := c.findRegion(planned); region != nil && region.SourcePrefix.IsValid() {
+		prefix = region.SourcePrefix
+	}
+	if !prefix.IsValid() {
 		return netip.Addr{}
 	}
-	address := c.SourcePrefix.Masked().Addr().As4()
-	binary.BigEndian.PutUint32(address[:], binary.BigEndian.Uint32(address[:])|uint32(planned.Seed)>>c.SourcePrefix.Bits())
+	address := prefix.Masked().Addr().As4()
+	binary.BigEndian.PutUint32(address[:], binary.BigEndian.Uint32(address[:])|uint32(planned.Seed)>>prefix.Bits())
 	return netip.AddrFrom4(address)
 }
 
@@ -67,6 +74,9 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 	s.transport = transport{
 		network: &w.network, sink: s, aliases: w.config.PlaybackURLs,
 		verifiesMedia: true, sourceAddress: w.config.selectSourceAddress(planned.Viewer),
+	}
+	if s.transport.region = w.config.findRegion(planned.Viewer); s.transport.region != nil {
+		s.transport.aliases = w.config.listRouterURLs(planned.Viewer)
 	}
 	if w.config.packets != nil && config.Path.Trace != nil {
 		s.transport.attachment = w.config.packets.Attach(config.Path)

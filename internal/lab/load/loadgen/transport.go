@@ -47,6 +47,8 @@ type transport struct {
 	// them goes to the next in turn, and a failed attempt moves on at once.
 	aliases        []string
 	aliasDialCount int
+	// region, unless it is nil, makes the turns start again after each answer, with the routers of that region.
+	region *Region
 	// channel is the viewed one. channels also has the next one and the previous ones, newest first.
 	channel       *channel
 	channels      []*channel
@@ -210,6 +212,7 @@ func (t *transport) Send(request player.Request) {
 	if t.recording != nil && d.channel == t.channel && !request.IsPrefetch {
 		d.record = t.recording.startResponse(d.connection.target.Authority, d.name)
 		d.record.response.Connection = 1 + int(d.connection.id)
+		d.record.response.HasLinkDelay = d.record.response.HasLinkDelay || t.region != nil && !t.region.HasServer(d.connection.target.Authority)
 	}
 	t.sink.send(d.connection.conn, d)
 }

@@ -32,7 +32,7 @@ func Measure(config Config, intervals []Playback, result *report.Result) report.
 
 func (m *meter) initialize(config *Config, result *report.Result) {
 	key := report.GroupKey{Set: unshapedSet, Algorithm: cmp.Or(config.Player.Algorithm, player.DefaultAlgorithm).Name(), Audience: config.Audience}
-	if config.Path.Trace != nil {
+	if key.Regions = config.Regions; config.Path.Trace != nil {
 		key.Set, m.result.Trace = config.Path.Trace.Set, config.Path.Trace.Name
 	}
 	if config.Path.SharedLink != nil {

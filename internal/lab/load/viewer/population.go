@@ -151,6 +151,9 @@ func (p *Population) NewConfig(session scenario.Session, url string, links []*sh
 		},
 		HasTimeline: session.Ordinal == 0 && session.Slot < timelineSlotCount,
 	}
+	if session.Viewer.Region > 0 {
+		config.Regions = report.FormatRegionPair(p.scenario.SelectHostRegion(session.Channel), session.Viewer.Region)
+	}
 	if p.scenario.Shaper == scenario.ShaperNone {
 		return config
 	}

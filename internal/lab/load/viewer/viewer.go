@@ -32,8 +32,8 @@ type Transport interface {
 // Config describes one session.
 type Config struct {
 	Player player.Config
-	// Audience names the viewer's audience in the report.
-	Audience string
+	// Audience names the viewer's audience in the report, and Regions is its report.GroupKey.Regions.
+	Audience, Regions string
 	// NextURL, unless it is empty, is the channel that follows in the viewer's feed. The player prefetches it.
 	NextURL string
 	// Join and Leave are the scheduled times, which the metrics count from whenever the session really runs.
