@@ -20,6 +20,13 @@ type faultEntry struct {
 	*history.Fault
 	period
 	Effect
+	// otherLostFrameCount is that of the channels for which isOtherChannel is true.
+	otherLostFrameCount int
+}
+
+// isOtherChannel reports whether the fault is the loss of a region that the channel's writer was not in.
+func (e *faultEntry) isOtherChannel(channel string) bool {
+	return e.Limits.OtherPartInterval > 0 && !slices.Contains(e.RegionChannels, channel)
 }
 
 // faultLog lists faults in the order in which they started. An effect belongs to the latest fault before its end.
@@ -132,7 +139,9 @@ func (c *checker) measurePartInterval(channel *channelState, advance observation
 	channel.lastAdvance = advance
 	if fault := c.faults.findCause(channel.name, advance.time); fault != nil && channel.isProbed && previous.time != 0 {
 		interval := advance.time.Sub(previous.time)
-		fault.PartInterval = max(fault.PartInterval, interval)
+		if fault.PartInterval = max(fault.PartInterval, interval); fault.isOtherChannel(channel.name) {
+			fault.OtherPartInterval = max(fault.OtherPartInterval, interval)
+		}
 		hadRecovered := previous.time.Sub(fault.end) > max(fault.Recovery+stableDuration, fault.Limits.Recovery)
 		if interval >= minOutage && fault.end < advance.time {
 			recovery := advance.time.Sub(fault.end)
@@ -161,7 +170,9 @@ func (c *checker) measureFinalOutage(channel *channelState) {
 func (c *checker) measureLoss(channel *channelState, frameCount int, at history.Time) {
 	c.report.LostFrameCount += frameCount
 	if fault := c.faults.findCause(channel.name, at); fault != nil {
-		fault.LostFrameCount += frameCount
+		if fault.LostFrameCount += frameCount; fault.isOtherChannel(channel.name) {
+			fault.otherLostFrameCount += frameCount
+		}
 	}
 }
 

@@ -62,3 +62,19 @@ func TestTraceExplainsOnlyItsOwnChannel(t *testing.T) {
 		assert.ErrorContains(t, f.check().Err(), "did not resume", channel)
 	}
 }
+
+func TestLossOfARegionMayNotDisturbChannelsOfOthers(t *testing.T) {
+	limits := history.Limits{PartInterval: 3500 * millisecond, OtherPartInterval: 400 * millisecond}
+	for channel, isExplained := range map[string]bool{"shop": true, "other": false} {
+		fault := history.Fault{Limits: limits, RegionChannels: []string{channel}}
+		f := newOutageFixture(60, 15, 25)
+		f.addFault(getPartTime(14), getPartTime(30), fault)
+		assert.Equal(t, isExplained, f.check().CheckTargets() == nil, "an outage after the loss of the region of %s", channel)
+
+		f = newFixture(30)
+		f.shiftFrames(30)
+		f.markDiscontinuity()
+		f.addFault(getPartTime(10), getPartTime(16), fault)
+		assert.Equal(t, isExplained, f.check().Err() == nil, "lost frames after the loss of the region of %s", channel)
+	}
+}

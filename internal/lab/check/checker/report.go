@@ -90,8 +90,9 @@ type Quality struct {
 
 // Effect is what clients observed from the start of a fault until the next one. history.Limits defines the fields.
 type Effect struct {
-	PartInterval   time.Duration `json:"part_interval_ns"`
-	ViewerInterval time.Duration `json:"viewer_interval_ns"`
+	PartInterval      time.Duration `json:"part_interval_ns"`
+	OtherPartInterval time.Duration `json:"other_part_interval_ns,omitempty"`
+	ViewerInterval    time.Duration `json:"viewer_interval_ns"`
 	// Stall is the longest time for which an unshaped player displayed nothing.
 	Stall          time.Duration `json:"stall_ns"`
 	Recovery       time.Duration `json:"recovery_ns"`
@@ -112,7 +113,7 @@ func (r *FaultResult) add(entry *faultEntry) {
 	r.Effect = Effect{
 		PartInterval: max(r.PartInterval, entry.PartInterval), ViewerInterval: max(r.ViewerInterval, entry.ViewerInterval),
 		Stall: max(r.Stall, entry.Stall), Recovery: max(r.Recovery, entry.Recovery),
-		LostFrameCount: max(r.LostFrameCount, entry.LostFrameCount),
+		LostFrameCount: max(r.LostFrameCount, entry.LostFrameCount), OtherPartInterval: max(r.OtherPartInterval, entry.OtherPartInterval),
 	}
 	var misses []string
 	checkLimit := func(name string, value, limit time.Duration) {
@@ -121,6 +122,7 @@ func (r *FaultResult) add(entry *faultEntry) {
 		}
 	}
 	checkLimit("part interval", entry.PartInterval, entry.Limits.PartInterval)
+	checkLimit("part interval in another region", entry.OtherPartInterval, entry.Limits.OtherPartInterval)
 	checkLimit("viewer interval", entry.ViewerInterval, entry.Limits.ViewerInterval)
 	checkLimit("recovery", entry.Recovery, entry.Limits.Recovery)
 	if entry.Limits.IsLossless && entry.LostFrameCount > 0 {
@@ -188,6 +190,9 @@ func (r *Report) CheckRecovery() error {
 	for _, fault := range r.faultLog.entries {
 		if fault.Limits.IsLossless && fault.LostFrameCount > 0 {
 			return fmt.Errorf("fault %q lost %d frames, expected 0", fault.Label, fault.LostFrameCount)
+		}
+		if fault.otherLostFrameCount > 0 {
+			return fmt.Errorf("fault %q lost %d frames in another region, expected 0", fault.Label, fault.otherLostFrameCount)
 		}
 	}
 	return nil

@@ -246,14 +246,18 @@ type Fault struct {
 	UplinkChannel string `json:"uplink_channel,omitempty"`
 	IsTrace       bool   `json:"trace,omitempty"`
 	// MayDestroyMedia reports that the fault can destroy every copy of a part, which is more than P1 covers.
-	MayDestroyMedia bool   `json:"may_destroy_media,omitempty"`
-	Limits          Limits `json:"limits,omitzero"`
+	MayDestroyMedia bool `json:"may_destroy_media,omitempty"`
+	// RegionChannels names the channels whose writer is in a region that fails. Limits.OtherPartInterval applies to the others.
+	RegionChannels []string `json:"region_channels,omitempty"`
+	Limits         Limits   `json:"limits,omitzero"`
 }
 
 // Limits are the targets for a fault's effect. A zero duration sets no target.
 type Limits struct {
 	// PartInterval bounds the time between new parts of any channel.
 	PartInterval time.Duration `json:"part_interval,omitempty"`
+	// OtherPartInterval bounds that time for the channels outside Fault.RegionChannels, which may then lose no frame either.
+	OtherPartInterval time.Duration `json:"other_part_interval,omitempty"`
 	// ViewerInterval bounds the time between two parts at an unshaped viewer.
 	ViewerInterval time.Duration `json:"viewer_interval,omitempty"`
 	// Recovery bounds the time from the end of the fault until every channel advances.

@@ -143,8 +143,8 @@ type Fault struct {
 	Channel   int       `yaml:"channel"`
 	Direction Direction `yaml:"direction"`
 	Disk      DiskState `yaml:"disk"`
-	// Peers limits a partition or a delay to the traffic between the targets and the nodes of these roles.
-	Peers []topology.Role `yaml:"peers"`
+	// Peers limits a partition or a delay to the traffic between the targets and the nodes of these roles or regions.
+	Peers []string `yaml:"peers"`
 	// Delay is what ActionDelay adds to each packet.
 	Delay time.Duration `yaml:"delay"`
 	// CPUShare is the share of its recent CPU time that ActionLimitCPU leaves to each target.
@@ -191,9 +191,12 @@ func (s *Scenario) validateFault(v *validator, index int) {
 		requireOneOf(v, path+"direction", fault.Direction, DirectionBoth, DirectionInbound, DirectionOutbound, DirectionCluster)
 	}
 	isSet("peers", ActionPartition, ActionDelay)
-	for peerIndex, role := range fault.Peers {
-		requireOneOf(v, fmt.Sprintf("%speers[%d]", path, peerIndex), role,
-			topology.RoleControl, topology.RoleOrigin, topology.RoleRelay, topology.RoleEdge, topology.RoleRouter)
+	groups := []string{string(topology.RoleControl), string(topology.RoleOrigin), string(topology.RoleRelay), string(topology.RoleEdge), string(topology.RoleRouter)}
+	for regionIndex := range min(s.Cluster.RegionCount, maxNodeCount) {
+		groups = append(groups, fmt.Sprint("region-", regionIndex+1))
+	}
+	for peerIndex, group := range fault.Peers {
+		requireOneOf(v, fmt.Sprintf("%speers[%d]", path, peerIndex), group, groups...)
 	}
 	if isSet("during", ActionPartition, ActionDelay, ActionPause, ActionKill) {
 		requireOneOf(v, path+"during", fault.During,

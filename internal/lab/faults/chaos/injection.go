@@ -98,6 +98,7 @@ func (j *injection) run(ctx context.Context, repetition int) error {
 
 // begin waits for the fault's part index, and records the fault's start.
 func (j *injection) begin(ctx context.Context) {
+	regionChannels := j.listRegionChannels(ctx)
 	wait.Sleep(ctx, j.timeUntilPart())
 	names := make([]string, len(j.nodes))
 	for index, node := range j.nodes {
@@ -109,6 +110,7 @@ func (j *injection) begin(ctx context.Context) {
 		UnreachableServers: j.listUnreachableServers(),
 		MayDestroyMedia:    j.recordDiskLoss(),
 		DropsPackets:       j.fault.Action == scenario.ActionPartition,
+		RegionChannels:     regionChannels,
 		DeletesAllChannels: j.fault.Action == scenario.ActionRestore,
 	}
 	if j.fault.Action == scenario.ActionRecreateChannel || j.fault.During == scenario.ActionRecreateChannel {

@@ -20,12 +20,19 @@ const (
 	// With several regions, a takeover may wait for a distant leader of etcd.
 	regionalPartInterval     = time.Second
 	regionalZonePartInterval = 1500 * time.Millisecond
+	lostRegionPartInterval   = 3500 * time.Millisecond
+	// failedLinkTime is the time in which media takes the way through a third region.
+	failedLinkTime = 5 * time.Second
 )
 
 // limits returns the targets for the injection's effect.
 func (j *injection) limits() history.Limits {
 	limits := j.findLimitsInOneRegion()
 	switch {
+	case j.isRegionFault() && len(j.fault.Peers) > 0:
+		return history.Limits{PartInterval: crashPartInterval, ViewerInterval: failedLinkTime, IsLossless: true}
+	case j.isRegionFault():
+		return history.Limits{PartInterval: lostRegionPartInterval, OtherPartInterval: crashPartInterval}
 	case j.scenario.Cluster.RegionCount < 2 || !limits.IsLossless || limits.PartInterval == 0:
 	case slices.Contains(j.fault.Targets, scenario.TargetZone):
 		limits.PartInterval = regionalZonePartInterval
@@ -33,6 +40,12 @@ func (j *injection) limits() history.Limits {
 		limits.PartInterval = regionalPartInterval
 	}
 	return limits
+}
+
+// isRegionFault reports whether one of three or more regions stops, or loses links.
+func (j *injection) isRegionFault() bool {
+	isLoss := slices.Contains([]scenario.Action{scenario.ActionKill, scenario.ActionPowerLoss, scenario.ActionPause, scenario.ActionPartition}, j.fault.Action)
+	return isLoss && j.scenario.Cluster.RegionCount > 2 && slices.Equal(j.fault.Targets, []scenario.Target{scenario.TargetRegion})
 }
 
 func (j *injection) findLimitsInOneRegion() history.Limits {

@@ -61,7 +61,9 @@ func (j *injection) describeConnections() (opened, accepted string) {
 	opened = "ct mark " + clients + " ct original ip daddr != " + servers
 	accepted = "ct mark != " + clients + " ct original ip daddr " + servers
 	if len(j.fault.Peers) > 0 {
-		clients, servers = j.describeNodes(j.filterNodes(func(node *launcher.Node) bool { return slices.Contains(j.fault.Peers, node.Role) }))
+		clients, servers = j.describeNodes(j.filterNodes(func(node *launcher.Node) bool {
+			return slices.Contains(j.fault.Peers, string(node.Role)) || slices.Contains(j.fault.Peers, node.Region)
+		}))
 		opened, accepted = opened+" ct original ip daddr "+servers, accepted+" ct mark "+clients
 	}
 	switch j.fault.Direction {

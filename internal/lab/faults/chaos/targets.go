@@ -21,7 +21,7 @@ func (j *injection) reserveNodes(ctx context.Context) error {
 	if len(j.fault.Targets) == 0 {
 		return nil
 	}
-	channel, err := j.targetChannel(ctx)
+	channel, err := j.readChannel(ctx, j.channel)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNoTarget, err)
 	}
@@ -58,14 +58,27 @@ func (j *injection) releaseNodes() {
 	}
 }
 
-// targetChannel asks each control node in turn, because a paused one accepts connections and never answers.
-func (j *injection) targetChannel(ctx context.Context) (channel admin.Channel, err error) {
+// listRegionChannels returns history.Fault.RegionChannels. A channel that cannot be read counts as one of another region, whose limits are stricter.
+func (j *injection) listRegionChannels(ctx context.Context) (names []string) {
+	if !j.isRegionFault() {
+		return nil
+	}
+	for _, host := range j.Hosts {
+		if channel, _ := j.readChannel(ctx, host.Config().Channel); slices.Contains(j.nodes, j.Cluster.FindNode(channel.Writer)) {
+			names = append(names, host.Config().Channel)
+		}
+	}
+	return names
+}
+
+// readChannel asks each control node in turn, because a paused one accepts connections and never answers.
+func (j *injection) readChannel(ctx context.Context, name string) (channel admin.Channel, err error) {
 	const timeout = time.Second
 	for _, address := range j.Cluster.Admin.URLs {
 		client := *j.Cluster.Admin
 		client.URLs = []string{address}
 		limited, cancel := context.WithTimeout(ctx, timeout)
-		channel, err = client.Channel(limited, j.channel)
+		channel, err = client.Channel(limited, name)
 		cancel()
 		if err == nil {
 			break

@@ -42,7 +42,7 @@ func (j *injection) shapeUplink(ctx context.Context) error {
 
 // checkHealth lets the run go on after a wrong diagnosis, and fails it at its end.
 func (j *injection) checkHealth(ctx context.Context, step scenario.UplinkStep) {
-	channel, err := j.targetChannel(ctx)
+	channel, err := j.readChannel(ctx, j.channel)
 	j.Logger.Info("health after uplink step", "channel", j.channel, "step", describeUplinkStep(step), "health", channel.Health)
 	if err == nil && channel.Health.State != step.ExpectedHealth {
 		err = fmt.Errorf("health of %s is %v after %s, expected %s", j.channel, channel.Health, describeUplinkStep(step), step.ExpectedHealth)
