@@ -37,6 +37,18 @@ func (s *session) estimateLiveDate(now time.Duration) time.Time {
 	return time.Unix(0, int64(s.clock.liveDate(now)+s.pathDelay()+s.deadlineExtension))
 }
 
+// extendOldestRevisions returns listed with the oldest revision of each cue starting where the cue does, if cueDate precedes
+// it. A playlist has only the newest revisions of a cue that changes often. It does not modify listed.
+func extendOldestRevisions(listed []Cue, cueDate time.Time) []Cue {
+	for index, cue := range listed {
+		if cue.Revision > 1 && cueDate.Before(cue.StartDate) && !slices.ContainsFunc(listed[:index], func(earlier Cue) bool { return earlier.ID == cue.ID }) {
+			listed = slices.Clone(listed)
+			listed[index].StartDate, listed[index].Duration = cue.FirstStartDate(), cue.PlannedEndDate().Sub(cue.FirstStartDate())
+		}
+	}
+	return listed
+}
+
 // omitExpiredCues returns listed without the revisions that are active at captureDate and have ended by cueDate. It does
 // not modify listed.
 func omitExpiredCues(listed []Cue, captureDate, cueDate time.Time) []Cue {

@@ -110,7 +110,7 @@ func (s *session) readStatus(now time.Duration) Status {
 			status.CueDate = status.CaptureDate.Add(max(status.Latency-convertSeconds(deadlineSeconds), 0))
 		}
 		if status.IsHostAway = s.playlist.isHostAway; s.isPlaylistCurrent(now) {
-			status.Cues = omitExpiredCues(s.playlist.Cues, status.CaptureDate, status.CueDate)
+			status.Cues = omitExpiredCues(extendOldestRevisions(s.playlist.Cues, status.CueDate), status.CaptureDate, status.CueDate)
 		}
 	}
 	return status

@@ -15,7 +15,7 @@ import (
 	"vaselka/internal/partlog/replication"
 )
 
-// Writers sends idempotent commands to the origin that writes a channel. origin.Client implements it.
+// Writers sends idempotent commands to the origin that writes a channel. origin.CueClient implements it.
 type Writers interface {
 	SendCueRequest(ctx context.Context, writer topology.Node, request origin.CueRequest) (origin.CueAnswer, error)
 	EndBroadcast(ctx context.Context, writer topology.Node, channel string, broadcastID media.TimelineID) error

@@ -28,6 +28,8 @@ import (
 const (
 	electionCheckInterval = 100 * time.Millisecond
 	webhookTimeout        = 5 * time.Second
+
+	maxIdleWebhookConnectionCount = 1000
 )
 
 // WebhookConfig holds the settings and dependencies of a WebhookSender. The caller runs Directory, Roster and States.
@@ -79,7 +81,7 @@ func NewWebhookSender(config WebhookConfig) *WebhookSender {
 	sender := &WebhookSender{
 		WebhookConfig: config,
 		client: &http.Client{
-			Timeout: webhookTimeout,
+			Timeout: webhookTimeout, Transport: newWebhookTransport(),
 			// A followed redirect would turn the POST into a GET, whose success would lose the event.
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
@@ -102,6 +104,13 @@ func NewWebhookSender(config WebhookConfig) *WebhookSender {
 		sender.outcomeCount.WithLabelValues(outcome)
 	}
 	return sender
+}
+
+// newWebhookTransport keeps a connection for each channel that has an auction. The default keeps two in all.
+func newWebhookTransport() *http.Transport {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleWebhookConnectionCount, maxIdleWebhookConnectionCount
+	return transport
 }
 
 // Run sends events until ctx ends.

@@ -24,6 +24,8 @@ const (
 	CueWithdrawn      = "withdrawn"
 	CueUpdated        = "updated"
 	CueBroadcastEnded = "broadcast-ended"
+	// CueExpired is only in the event of a cue that has reached its planned end.
+	CueExpired = "expired"
 )
 
 // Cue is one revision of an application event, such as a deal, that playlists list as EXT-X-DATERANGE. HLS forbids
@@ -53,6 +55,10 @@ type CueTracking struct {
 	// Only the newest revision of an updated cue has them.
 	FirstAttributesHash uint64   `json:"first_attributes_hash,omitempty"`
 	RequestIDs          []uint64 `json:"request_ids,omitempty"`
+	// IsUnlisted reports a superseded revision that this one record carries for events and the history, and no playlist lists.
+	IsUnlisted bool `json:"unlisted,omitempty"`
+	// HasExpired reports that a record has reached the planned end. The cue then has had its last event.
+	HasExpired bool `json:"expired,omitempty"`
 }
 
 // CueAttribute is one text attribute of a Cue. Name consists of A-Z, 0-9 and "-".
@@ -93,8 +99,16 @@ func (c *Cue) IsRunningAt(date time.Time) bool {
 
 // HasSameState reports whether both values are one revision, and either both or neither have ended early.
 func (c *Cue) HasSameState(other Cue) bool {
-	return c.ID == other.ID && c.Revision == other.Revision && c.StartDate.Equal(other.StartDate) && c.EndReason == other.EndReason
+	return c.IsSameRevision(other) && c.EndReason == other.EndReason
 }
+
+// IsSameRevision reports whether both values are one revision, in any state.
+func (c *Cue) IsSameRevision(other Cue) bool {
+	return c.Revision == other.Revision && c.ID == other.ID && c.StartDate.Equal(other.StartDate)
+}
+
+// IsSuperseded reports whether a later revision has replaced this one.
+func (c *Cue) IsSuperseded() bool { return c.EndReason == CueUpdated }
 
 // WithoutEnd returns the revision as it was before any early end.
 func (c *Cue) WithoutEnd() Cue {
@@ -139,4 +153,19 @@ func AppendToCueHistory[ID comparable](history []ID, id ID) []ID {
 		return history
 	}
 	return append(slices.Clip(history[max(len(history)+1-CueHistoryLength, 0):]), id)
+}
+
+// AbridgeCues returns what a new timeline needs of a record's cues: the newest two revisions of each, and its newest request IDs.
+// etcd stores the result with every change, so its size must not depend on the rate of updates.
+func AbridgeCues(cues []Cue) (abridged []Cue) {
+	const maxRequestIDCount = 16
+	for index, cue := range cues {
+		isReplacement := func(later Cue) bool { return later.ID == cue.ID && later.IsSuperseded() && !later.Tracking.IsUnlisted }
+		if cue.IsSuperseded() && (cue.Tracking.IsUnlisted || slices.ContainsFunc(cues[index+1:], isReplacement)) {
+			continue
+		}
+		cue.Tracking.RequestIDs = cue.Tracking.RequestIDs[max(len(cue.Tracking.RequestIDs)-maxRequestIDCount, 0):]
+		abridged = append(abridged, cue)
+	}
+	return abridged
 }

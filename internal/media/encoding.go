@@ -146,6 +146,8 @@ func (c *Cue) VisitFields(f *codec.Fields) {
 	f.Date(8, &c.Tracking.EndRecordDate)
 	codec.Uint(f, 9, &c.Tracking.FirstAttributesHash)
 	f.UintList(10, &c.Tracking.RequestIDs)
+	f.Bool(11, &c.Tracking.IsUnlisted)
+	f.Bool(12, &c.Tracking.HasExpired)
 }
 
 func (a *CueAttribute) visitFields(f *codec.Fields) {

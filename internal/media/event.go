@@ -49,17 +49,25 @@ func SelectEventsAfter(events []Event, position Position) []Event {
 // ListCueEvents returns the Type and Cue of the events that lead from previous to current.
 func ListCueEvents(previous, current []Cue) (events []Event) {
 	for _, cue := range current {
-		if cue.Revision == 0 || slices.ContainsFunc(previous, cue.HasSameState) {
+		if cue.Revision == 0 {
 			continue
 		}
-		cue.Tracking = CueTracking{}
-		if started := (Event{Type: EventCueStarted, Cue: cue.WithoutEnd()}); !slices.ContainsFunc(previous, started.Cue.HasSameState) {
+		var known Cue
+		if index := slices.IndexFunc(previous, cue.IsSameRevision); index >= 0 {
+			known = previous[index]
+		}
+		hasExpired := cue.Tracking.HasExpired
+		if cue.Tracking = (CueTracking{}); known.Revision == 0 {
+			started := Event{Type: EventCueStarted, Cue: cue.WithoutEnd()}
 			if cue.Revision > 1 {
 				started.Type = EventCueUpdated
 			}
 			events = append(events, started)
 		}
-		if cue.EndReason != "" && cue.EndReason != CueUpdated {
+		if hasExpired && cue.EndReason == "" {
+			cue.EndDate, cue.EndReason = cue.PlannedEndDate(), CueExpired
+		}
+		if cue.EndReason != "" && !cue.IsSuperseded() && known.EndReason == "" && !known.Tracking.HasExpired {
 			events = append(events, Event{Type: EventCueEnded, Cue: cue})
 		}
 	}

@@ -82,7 +82,7 @@ func (r *controlRole) setUp(node *Node) error {
 	reports.FullRateNodeCount = 300
 	api := control.NewAPI(control.Config{
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
-		Writers: origin.Client{Dialer: node.peerDialer}, GetReport: reports.Report,
+		Writers: origin.NewCueClient(node.peerDialer), GetReport: reports.Report,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
 		Pathways: pathways, Roster: roster, DefragmentEtcd: node.etcd.Defragment,
 		Archive: node.archive, TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,

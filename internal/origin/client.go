@@ -51,13 +51,6 @@ func (c Client) sendCommand(ctx context.Context, writer topology.Node, commandTy
 func (c Client) exchangeMessages(
 	ctx context.Context, writer topology.Node, service string, options wire.Options, request wire.Message,
 ) (wire.Message, error) {
-	return c.dialAndExchange(ctx, writer, service, options, func() (wire.Message, error) { return request, nil })
-}
-
-// dialAndExchange is exchangeMessages for a request that is built once the connection is open.
-func (c Client) dialAndExchange(
-	ctx context.Context, writer topology.Node, service string, options wire.Options, buildRequest func() (wire.Message, error),
-) (wire.Message, error) {
 	dialContext, cancel := context.WithTimeout(ctx, options.SilenceTimeout)
 	defer cancel()
 	conn, err := c.Dialer.Dial(dialContext, writer.PeerAddress, service, options)
@@ -66,10 +59,6 @@ func (c Client) dialAndExchange(
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
-	request, err := buildRequest()
-	if err != nil {
-		return wire.Message{}, err
-	}
 	_ = conn.Send(request.Type, request.Body) // Receive returns the failure.
 	return conn.Receive()
 }

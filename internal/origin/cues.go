@@ -2,28 +2,17 @@ package origin
 
 import (
 	"cmp"
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
-	"vaselka/internal/media/hls"
 	"vaselka/internal/origin/packager"
 	"vaselka/internal/partlog"
-	"vaselka/internal/transport/wire"
 )
 
-// cueService carries one CueRequest and its cueReply per connection, as JSON.
-const (
-	cueService                      = "cues"
-	typeCueMessage wire.MessageType = 1
-)
-
-// Every revision of a cue is a write to etcd and a webhook, so their rate per channel is limited.
+// Every revision of a cue is stored in etcd and becomes a webhook, so their rate per channel is limited.
 const (
 	cueRatePerSecond = 2
 	cueBurst         = 16
@@ -32,13 +21,6 @@ const (
 	maxUnrecordedSize = 64 << 10
 	eventOverhead     = 64
 )
-
-var cueOptions = wire.Options{
-	// JSON spends up to six bytes on a byte of a playlist.
-	MaxMessageSize:    8 * hls.MaxCueListSize,
-	HeartbeatInterval: commandOptions.HeartbeatInterval,
-	SilenceTimeout:    commandOptions.SilenceTimeout,
-}
 
 // refusalCauses are the errors that a repeated command would get again. A reply names one by its index.
 var refusalCauses = []error{
@@ -68,11 +50,6 @@ type CueAnswer struct {
 	EventPosition media.Position   `json:"event_position,omitzero"`
 }
 
-type cueReply struct {
-	CueAnswer
-	Error *cueError `json:"error,omitempty"`
-}
-
 type cueError struct {
 	Message string `json:"message"`
 	// CauseIndex is -1 for a temporary error.
@@ -93,50 +70,7 @@ func findRefusalCause(err error) int {
 // IsRefusal reports whether err is a writer's final answer to a command of a Client.
 func IsRefusal(err error) bool { return findRefusalCause(err) >= 0 }
 
-// SendCueRequest returns once the record that decides the answer is committed.
-func (c Client) SendCueRequest(ctx context.Context, writer topology.Node, request CueRequest) (CueAnswer, error) {
-	dialTime := time.Now()
-	message, err := c.dialAndExchange(ctx, writer, cueService, cueOptions, func() (wire.Message, error) {
-		if request.Command != nil {
-			request.Command = new(*request.Command)
-			request.Command.RequestAge += time.Since(dialTime)
-		}
-		body, err := json.Marshal(request)
-		return wire.Message{Type: typeCueMessage, Body: body}, err
-	})
-	if err != nil {
-		return CueAnswer{}, err
-	}
-	var reply cueReply
-	if err := json.Unmarshal(message.Body, &reply); err != nil {
-		return CueAnswer{}, err
-	}
-	if reply.Error != nil {
-		return reply.CueAnswer, reply.Error
-	}
-	return reply.CueAnswer, nil
-}
-
-func (s *Service) serveCueRequest(conn *wire.Conn) {
-	message, err := conn.Receive()
-	if err != nil {
-		return
-	}
-	var reply cueReply
-	if reply.CueAnswer, err = s.runCueRequest(message.Body); err != nil {
-		reply.Error = &cueError{Message: err.Error(), CauseIndex: findRefusalCause(err), IsUncommitted: errors.Is(err, ErrUncommitted)}
-	}
-	// The client repeats a request that gets no valid reply, so failures need no handling.
-	body, _ := json.Marshal(reply)
-	_ = conn.Send(typeCueMessage, body)
-	_, _ = conn.Receive() // Closing first could reset the connection before the reply is read.
-}
-
-func (s *Service) runCueRequest(body []byte) (CueAnswer, error) {
-	var request CueRequest
-	if err := json.Unmarshal(body, &request); err != nil {
-		return CueAnswer{}, err
-	}
+func (s *Service) runCueRequest(request CueRequest) (CueAnswer, error) {
 	broadcast := s.findBroadcast(request.Channel)
 	if broadcast == nil {
 		return CueAnswer{}, errBroadcastStopped
@@ -148,7 +82,10 @@ func (s *Service) runCueRequest(body []byte) (CueAnswer, error) {
 	if err != nil {
 		return CueAnswer{}, err
 	}
-	answer := CueAnswer{Cues: result.Cues, BroadcastID: broadcast.getBroadcastID(), Timeline: broadcast.writer.Timeline}
+	answer := CueAnswer{Cues: slices.Clone(result.Cues), BroadcastID: broadcast.getBroadcastID(), Timeline: broadcast.writer.Timeline}
+	for index := range answer.Cues {
+		answer.Cues[index].Tracking = media.CueTracking{}
+	}
 	for _, event := range broadcast.writer.ListUnrecordedEvents() {
 		if request.Command != nil && event.Cue.ID == request.Command.ID && !result.Position.IsBefore(event.Position) {
 			answer.EventPosition = event.Position
@@ -200,7 +137,7 @@ func (b *broadcast) decideCueRequest(request CueRequest) (*packager.CueResult, e
 		case request.ExceededLimit != "":
 			return fmt.Errorf("%w: %s", packager.ErrTooManyCues, request.ExceededLimit)
 		default:
-			if err := b.admitCueRevision(now); err != nil {
+			if err := b.admitCueRevision(request.Command.Action, now); err != nil {
 				return err
 			}
 		}
@@ -215,7 +152,7 @@ func (b *broadcast) decideCueRequest(request CueRequest) (*packager.CueResult, e
 }
 
 // admitCueRevision returns nil if a cue may start or change now. An end needs no admission.
-func (b *broadcast) admitCueRevision(now time.Time) error {
+func (b *broadcast) admitCueRevision(_ packager.CueAction, now time.Time) error {
 	size := 0
 	for _, event := range b.writer.ListUnrecordedEvents() {
 		size += eventOverhead + event.Cue.MeasureText()

@@ -20,7 +20,7 @@ import (
 )
 
 func runCueCommand(t *testing.T, client origin.Client, writer topology.Node, channelName string, command *packager.CueCommand) ([]media.Cue, error) {
-	answer, err := client.SendCueRequest(t.Context(), writer, origin.CueRequest{Channel: channelName, Command: command})
+	answer, err := origin.NewCueClient(client.Dialer).SendCueRequest(t.Context(), writer, origin.CueRequest{Channel: channelName, Command: command})
 	return answer.Cues, err
 }
 
@@ -33,7 +33,7 @@ func startChannelWithCue(t *testing.T) (*channel, func(origin.CueRequest) (origi
 		request.Channel = channel.name
 		waitUntil(t, func() bool {
 			writer := channel.cluster.findNode(channel.readState().WriterName())
-			answer, err = origin.Client{Dialer: memnet.NewDialer(channel.cluster.etcd.TLSConfig)}.SendCueRequest(t.Context(), writer.Node, request)
+			answer, err = origin.NewCueClient(memnet.NewDialer(channel.cluster.etcd.TLSConfig)).SendCueRequest(t.Context(), writer.Node, request)
 			return err == nil || origin.IsRefusal(err)
 		})
 		return answer, err

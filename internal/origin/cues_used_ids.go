@@ -10,6 +10,7 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
+	"vaselka/internal/origin/packager"
 )
 
 const (
@@ -65,7 +66,7 @@ func (b *broadcast) startLoadingUsedCueIDs() {
 // addMark starts an encoder's cue, which has passed no control node.
 func (b *broadcast) addMark(entry uint64, mark native.Mark, now time.Time) error {
 	b.hasMarks = true
-	if err := cmp.Or(b.service.etcdSpace.CheckSpace(), b.admitCueRevision(now), b.applyUsedCueIDs()); err != nil {
+	if err := cmp.Or(b.service.etcdSpace.CheckSpace(), b.admitCueRevision(packager.CueStart, now), b.applyUsedCueIDs()); err != nil {
 		return err
 	}
 	return b.packager.AddMark(entry, mark.Cue, mark.DecodeTime)

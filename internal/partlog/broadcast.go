@@ -65,7 +65,7 @@ type Broadcast struct {
 	// StreamKeyID names the key of the newest encoder, whose revocation ends the broadcast.
 	StreamKeyID string `json:"stream_key_id,omitempty"`
 	HostStatus
-	// Cues are the record's. Their expiry causes no write, so some may have left the playlists.
+	// Cues are the record's, abridged. Their removal causes no write, so some may have left the playlists.
 	Cues []media.Cue `json:"cues,omitempty"`
 	// RecentCueIDs are those of the broadcast's newest cues, oldest first. They include all that the last change of a cue added.
 	RecentCueIDs []string `json:"recent_cue_ids,omitempty"`
@@ -170,7 +170,7 @@ func (b Broadcast) applyChange(change broadcastChange) (Broadcast, []media.Event
 				events, b.HostStatus = append(events, event), b.ApplyEvent(event)
 			}
 		}
-		b.IsHostAway, b.Cues, b.RecentCueIDs = change.header.Kind == media.KindGap, change.header.Cues, addCueIDs(b.RecentCueIDs, change.events)
+		b.IsHostAway, b.Cues, b.RecentCueIDs = change.header.Kind == media.KindGap, media.AbridgeCues(change.header.Cues), addCueIDs(b.RecentCueIDs, change.events)
 		if isEnd(change.header) {
 			if b.EndSequence != change.header.Sequence {
 				b.EndTime, b.EndClockName = endTime, change.writerName

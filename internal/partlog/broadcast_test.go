@@ -96,14 +96,14 @@ func TestEveryChangeStaysInTheLogUntilEtcdHasIt(t *testing.T) {
 	}
 }
 
-func TestStateHasEveryListedRevisionAndOnlyTheNewEvents(t *testing.T) {
+func TestStateHasTheNewestTwoRevisionsAndOnlyTheNewEvents(t *testing.T) {
 	log := newEventLog()
 	var cues []media.Cue
 	for revision := 1; revision <= 30; revision++ {
 		cue := media.Cue{ID: "deal", Revision: revision, StartDate: sequenceEpoch, Duration: time.Hour}
 		log.appendHeader(media.Header{Cues: append(slices.Clone(cues), cue)})
 		require.Len(t, log.recordCommit(), 1)
-		require.Equal(t, append(slices.Clone(cues), cue), log.state.Cues)
+		require.Equal(t, append(slices.Clone(cues[max(len(cues)-1, 0):]), cue), log.state.Cues)
 		cue.EndDate, cue.EndReason = sequenceEpoch, media.CueUpdated
 		cues = append(cues, cue)
 	}

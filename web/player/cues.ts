@@ -34,7 +34,9 @@ export function selectCues(listed: ListedCue[], frameDate: number, liveDate: num
   const date = Math.max(frameDate, countdownDate);
   offerDates.forEach((offerDate, id) => Math.abs(date - offerDate) > soldOutDisplayMs && offerDates.delete(id));
   const sorted = [...listed].sort((a, b) => a.firstStartDate - b.firstStartDate);
-  return sorted.flatMap(({ id, attributes: listedAttributes, firstStartDate, startDate, plannedEndDate, endDate, endReason }) => {
+  return sorted.flatMap(({ id, attributes: listedAttributes, firstStartDate, startDate, plannedEndDate, endDate, endReason }, index) => {
+    // A playlist has only the newest revisions of a cue that changes often. The oldest of those stands for the earlier ones.
+    if (sorted.findIndex((cue) => cue.id === id && cue.firstStartDate === firstStartDate) === index) startDate = firstStartDate;
     const isRunning = endReason ? date < endDate : countdownDate < plannedEndDate;
     const isSoldOut = !isRunning && endReason === "sold-out" && (date < endDate + soldOutDisplayMs || offerDates.has(id));
     if (date < startDate || !(isRunning || isSoldOut)) return [];

@@ -24,6 +24,12 @@ test("an update replaces its revision on one frame", () => {
   assert.deepEqual([listPrices(29999), listPrices(30000)], [["29"], ["24"]]);
 });
 
+test("the oldest listed revision of an auction stands for those that the playlist has dropped", () => {
+  const listed = [{ ...deal, startDate: 30000, endDate: 30200, endReason: "updated" }, { ...deal, startDate: 30200, attributes: { price: "31" } }];
+  const listPrices = (frameDate: number) => selectCues(listed, frameDate, frameDate + 2000).map((cue) => cue.attributes.price);
+  assert.deepEqual([9999, 29000, 30200].map(listPrices), [[], ["29"], ["31"]]);
+});
+
 test("a cue that sold out stays briefly, and a withdrawn one does not", () => {
   const selectEnded = (endReason: string, frameDate: number) =>
     selectCues([{ ...deal, endDate: 30000, endReason }], frameDate, frameDate + 2000).map((cue) => cue.isSoldOut);

@@ -172,9 +172,15 @@ func (w *playlistWriter) appendSegment(segment *archive.Segment) {
 	w.dates.addSegment(segment)
 }
 
+// isListedInPlaylist keeps one revision a second of a cue that has had many, such as an auction. The history has them all.
+func isListedInPlaylist(cue media.Cue) bool {
+	const maxUnthinnedRevision = 100
+	return !cue.IsSuperseded() || cue.Revision <= maxUnthinnedRevision || cue.StartDate.Unix() != cue.EndDate.Unix()
+}
+
 func (w *playlistWriter) appendTail(cues []media.Cue, isFinal bool) {
 	for _, cue := range cues {
-		if w.dates.overlapsCue(cue, 0) {
+		if w.dates.overlapsCue(cue, 0) && isListedInPlaylist(cue) {
 			w.text = hls.AppendCueTag(w.text, cue)
 		}
 	}

@@ -162,7 +162,7 @@ func (s *Service) loadWindow(ctx context.Context, recording *archive.Recording, 
 			return nil, nil, err
 		}
 		for _, cue := range cues {
-			if dates.overlapsCue(cue, soldOutMargin) {
+			if dates.overlapsCue(cue, soldOutMargin) && (!cue.IsSuperseded() || cue.EndDate.After(cue.StartDate)) {
 				document.Cues = append(document.Cues, convertCue(cue))
 			}
 		}

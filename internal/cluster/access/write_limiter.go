@@ -19,8 +19,8 @@ const (
 	// One address can register thousands of nodes at once, and then a few each second.
 	addressBytesPerSecond = 4 << 10
 	addressByteBurst      = 8 << 20
-	// originBytesPerSecond covers 100 channels that change 10 KiB of cues twice a second.
-	originBytesPerSecond = 2 << 20
+	// originBytesPerSecond covers 100 auctions of 20 updates a second three times over.
+	originBytesPerSecond = 8 << 20
 )
 
 // writeLimiter keeps one client from filling etcd. Its buckets are per node name, and per role and IP address, because

@@ -22,12 +22,12 @@ const (
 
 // MeasureCues returns the most bytes that the tags of cues can have in a playlist, which is once all have ended early.
 func MeasureCues(cues []media.Cue) int {
-	var text []byte
+	size, text := 0, make([]byte, 0, 512)
 	for _, cue := range cues {
 		cue.EndDate, cue.EndReason = cue.StartDate, media.CueBroadcastEnded
-		text = appendCue(text, cue)
+		size += len(appendCue(text, cue))
 	}
-	return len(text)
+	return size
 }
 
 // collectCues returns the newest record's cues that have not ended before the earliest date of records, which is not the
@@ -53,7 +53,7 @@ func collectCues(records []*media.Record) []media.Cue {
 	}
 	earliestDate := slices.MinFunc(records, func(a, b *media.Record) int { return a.CaptureDate.Compare(b.CaptureDate) }).CaptureDate
 	for _, cue := range newestCues {
-		if isOver := cue.EffectiveEndDate().Before(earliestDate) && cue.Tracking.EndRecordDate.Before(earliestDate); cue.Revision > 0 && !isOver {
+		if isOver := cue.EffectiveEndDate().Before(earliestDate) && cue.Tracking.EndRecordDate.Before(earliestDate); cue.Revision > 0 && !isOver && !cue.Tracking.IsUnlisted {
 			cues = append(cues, cue)
 		}
 	}

@@ -25,7 +25,10 @@ const (
 	// maxCueLeadTime bounds how far ahead a cue starts. It refuses a date with the wrong time zone.
 	maxCueLeadTime = 30 * time.Minute
 	// maxRequestIDCount exceeds the updates that two consecutive writers accept while a control node repeats one.
-	maxRequestIDCount = 48
+	maxRequestIDCount = 232
+	// maxRecordCueCount and maxRecordCueSize, in bytes of text, bound a record's revisions, including those that it does not list.
+	maxRecordCueCount = 512
+	maxRecordCueSize  = 128 << 10
 )
 
 // CueAction is the type of a CueCommand.
@@ -52,6 +55,8 @@ type CueCommand struct {
 	KnownRevision int
 	// IsIDUsed reports that the broadcast has had a cue with the ID, so that a start can only be a repetition.
 	IsIDUsed bool
+	// overtaken holds the attributes of an update that a later request has already set. Attributes lacks them.
+	overtaken []media.CueAttribute
 }
 
 // commandDates places a command in a broadcast.
@@ -102,6 +107,8 @@ func (l cueList) applyCommand(command CueCommand, dates commandDates) (cueList, 
 		return l.startCue(command.Cue, dates)
 	case index < 0:
 		return nil, fmt.Errorf("%w: no cue has the ID %q", ErrCueNotRunning, command.ID)
+	case command.Action == CueUpdate && len(command.overtaken) > 0:
+		return l.recordOvertakenUpdate(index, command, dates)
 	case command.Action == CueUpdate:
 		return l.updateCue(index, command, dates)
 	case l[index].IsRunningAt(dates.effect):
@@ -144,7 +151,7 @@ func (l cueList) updateCue(index int, command CueCommand, dates commandDates) (c
 	switch {
 	case slices.Equal(attributes, current.Attributes) || slices.Contains(tracking.RequestIDs, command.RequestID):
 		return nil, nil
-	case !current.IsRunningAt(dates.record):
+	case !current.IsRunningAt(dates.record) || tracking.HasExpired:
 		return nil, fmt.Errorf("%w: cue %q ended at %s", ErrCueNotRunning, current.ID, current.EffectiveEndDate().Format(time.RFC3339Nano))
 	}
 	if current.Revision == 1 {
@@ -161,6 +168,25 @@ func (l cueList) updateCue(index int, command CueCommand, dates commandDates) (c
 		return nil, fmt.Errorf("%w: duration is %v, but cue %q has already run for %v", ErrCueConflict, totalDuration, next.ID, elapsed)
 	}
 	return ended.addRevision(next, current.FirstStartDate())
+}
+
+// recordOvertakenUpdate adds a revision with all values of command for the history, and supersedes it at once with one that
+// has the values of the later requests.
+func (l cueList) recordOvertakenUpdate(index int, command CueCommand, dates commandDates) (cueList, error) {
+	requested, restoration := command, CueCommand{Action: CueUpdate, Cue: media.Cue{ID: command.ID}}
+	requested.Attributes = slices.Concat(command.Attributes, command.overtaken)
+	for _, attribute := range command.overtaken {
+		restoration.Attributes = append(restoration.Attributes, media.CueAttribute{Name: attribute.Name, Value: getAttributeValue(l[index], attribute.Name)})
+	}
+	recorded, err := l.updateCue(index, requested, dates)
+	if recorded == nil || err != nil { // The overtaken values alone must not fail the command.
+		return l.updateCue(index, command, dates)
+	}
+	restored, err := recorded.updateCue(len(recorded)-1, restoration, dates)
+	if restored == nil && err == nil {
+		return recorded, nil
+	}
+	return restored, err
 }
 
 func (l cueList) endCue(index int, reason string, dates commandDates) cueList {
@@ -183,7 +209,11 @@ func (l cueList) addRevision(cue media.Cue, firstStartDate time.Time) (cueList, 
 	}
 	cue.Duration = totalDuration - cue.StartDate.Sub(firstStartDate)
 	extended := append(slices.Clip(l), cue)
-	if size := hls.MeasureCues(extended); size > hls.MaxCueListSize {
+	if size := extended.measureText(); size > maxRecordCueSize || len(extended) > maxRecordCueCount {
+		return nil, fmt.Errorf("%w: %d revisions with %d bytes of text await the next record, limits %d and %d",
+			ErrTooManyCues, len(extended), size, maxRecordCueCount, maxRecordCueSize)
+	}
+	if size := extended.measureNewest(); size > hls.MaxCueListSize {
 		return nil, fmt.Errorf("%w: with cue %q, those that run or ended within %v would add %d bytes to each playlist, limit %d",
 			ErrTooManyCues, cue.ID, media.Retention, size, hls.MaxCueListSize)
 	}
@@ -209,9 +239,9 @@ func (l cueList) postponeExpiry(previousDate, date time.Time) cueList {
 func (l cueList) dropExpired(recordDate, nextFrameDate time.Time) cueList {
 	isExpired := func(cue media.Cue) bool {
 		if cue.EndReason != "" {
-			return recordDate.Sub(cmp.Or(cue.Tracking.EndRecordDate, cue.EndDate)) > media.Retention
+			return cue.Tracking.IsUnlisted || recordDate.Sub(cmp.Or(cue.Tracking.EndRecordDate, cue.EndDate)) > media.Retention
 		}
-		return nextFrameDate.Sub(cue.PlannedEndDate()) > media.Retention || cue.Revision == 0
+		return nextFrameDate.Sub(cue.PlannedEndDate()) > media.Retention && cue.Tracking.HasExpired || cue.Revision == 0
 	}
 	if !slices.ContainsFunc(l, isExpired) {
 		return l

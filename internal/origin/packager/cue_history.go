@@ -110,14 +110,18 @@ func (h *commandHistory) recordCommand(pending pendingCue) {
 	}
 }
 
-// resolveCommand returns the command with IsIDUsed set, and without the attributes that a later request has set. Delays
+// resolveCommand returns the command with IsIDUsed set, and with the attributes that a later request has set in overtaken. Delays
 // only make a request seem later, so one that was sent after the answer to another never loses to it.
 func (p *Packager) resolveCommand(pending pendingCue) CueCommand {
 	command := pending.command
 	command.IsIDUsed = command.IsIDUsed || p.recentCues.Contains(command.ID) || p.usedCueHashes[hashText(command.ID)]
 	if command.Action == CueUpdate {
 		command.Attributes = slices.DeleteFunc(slices.Clone(command.Attributes), func(attribute media.CueAttribute) bool {
-			return p.requestTimes[attributeKey{command.ID, attribute.Name}].After(pending.requestTime)
+			isOvertaken := p.requestTimes[attributeKey{command.ID, attribute.Name}].After(pending.requestTime)
+			if isOvertaken {
+				command.overtaken = append(command.overtaken, attribute)
+			}
+			return isOvertaken
 		})
 	}
 	return command

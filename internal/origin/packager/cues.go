@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxPendingCueCount is the length from which the queue takes only commands that change a cue. The size of a
-	// playlist's cues bounds those.
+	// maxPendingCueCount is the length from which the queue takes only commands that change a cue. maxRecordCueCount
+	// bounds those.
 	maxPendingCueCount = 128
 	// maxMarkOffset bounds the distance between a cue mark and the part that carries it.
 	maxMarkOffset = 60 * media.Timescale
@@ -40,10 +40,12 @@ type pendingCue struct {
 	markTime    int64
 }
 
+func (c *pendingCue) isUpdate() bool { return c.command.Action == CueUpdate }
+
 // ListRunningCues returns the cues of the newest record, which must exist, that run or are still to start.
 func (p *Packager) ListRunningCues(now time.Time) *CueResult {
 	date := p.selectGapDate(now)
-	running := slices.DeleteFunc(slices.Clone(p.last.Cues), func(cue media.Cue) bool { return !cue.IsRunningAt(date) })
+	running := slices.DeleteFunc(slices.Clone(p.last.Cues), func(cue media.Cue) bool { return !cue.IsRunningAt(date) || cue.Tracking.HasExpired })
 	return &CueResult{IsDecided: true, Position: p.last.Position, Cues: running}
 }
 
@@ -117,7 +119,12 @@ func (p *Packager) addPendingCue(added pendingCue) error {
 	if err := cmp.Or(added.command.Validate(), p.checkQueueLength(added)); err != nil {
 		return err
 	}
-	p.pendingCues = append(p.pendingCues, added)
+	// Updates that have overtaken each other on their way regain the order of their requests.
+	index := len(p.pendingCues)
+	for index > 0 && added.isUpdate() && p.pendingCues[index-1].isUpdate() && added.requestTime.Before(p.pendingCues[index-1].requestTime) {
+		index--
+	}
+	p.pendingCues = slices.Insert(p.pendingCues, index, added)
 	return nil
 }
 
@@ -145,6 +152,7 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 	// A late host's next frames may have been captured during the gaps.
 	nextFrameDate := cmp.Or(header.GapStartDate, commandDate).Truncate(time.Millisecond)
 	cues = cues.dropExpired(commandDate, nextFrameDate)
+	previous, isChanged := cues, false
 	for _, pending := range p.pendingCues {
 		pending.command = p.resolveCommand(pending)
 		dates := commandDates{record: commandDate, effect: nextFrameDate}
@@ -162,7 +170,7 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 			p.restatements.addCommand(pending.command, cues, header.CaptureDate)
 		}
 		if changed != nil && err == nil {
-			cues, p.recentCues = changed, p.recentCues.add(pending.command.ID)
+			cues, p.recentCues, isChanged = changed, p.recentCues.add(pending.command.ID), true
 		}
 		*pending.result = CueResult{IsDecided: true, Position: header.Position, Err: err}
 		if err == nil {
@@ -170,7 +178,10 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 			pending.result.Cues = []media.Cue{cues[cues.findNewest(pending.command.ID)]}
 		}
 	}
-	p.pendingCues = nil
+	if p.pendingCues = nil; isChanged {
+		cues = cues.selectListed(previous)
+	}
+	cues = cues.markExpired(commandDate)
 	for index := range cues {
 		if header.Kind == media.KindEnd && cues[index].IsRunningAt(commandDate) {
 			cues = cues.endCue(index, media.CueBroadcastEnded, commandDates{record: commandDate, effect: commandDate})

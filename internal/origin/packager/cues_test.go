@@ -52,6 +52,7 @@ func TestCuesStayInEveryHeaderUntilTheyLeaveTheWindow(t *testing.T) {
 	require.Equal(t, operator, runCueCommand(t, s, packager.CueStart, buildCue("operator", "DURATION=1m"), nil))
 	runCueCommand(t, s, packager.CueStart, buildCue("operator", "DURATION=2m"), packager.ErrCueConflict)
 	s.runFor(25 * time.Second)
+	host.Tracking.HasExpired = true
 	require.Equal(t, []media.Cue{host, operator}, s.lastRecord().Cues)
 	require.Equal(t, []media.Cue{operator}, s.packager.ListRunningCues(s.now).Cues)
 
@@ -171,7 +172,7 @@ func TestEscapedCueBytesAreBoundedAndAnEndAlwaysFits(t *testing.T) {
 	runCueCommand(t, s, packager.CueStart, buildCue("1", title), nil)
 	runCueCommand(t, s, packager.CueStart, buildCue("2", title), nil)
 	runCueCommand(t, s, packager.CueStart, buildCue("3", title), packager.ErrTooManyCues)
-	runCueCommand(t, s, packager.CueUpdate, buildCue("2", "PRICE=1"), packager.ErrTooManyCues)
+	runCueCommand(t, s, packager.CueUpdate, buildCue("2", "PRICE=1"), nil) // Its previous revision gives way.
 	var err error
 	for index := 0; index < 1000 && err == nil; index++ {
 		_, err = s.packager.AddCueCommand(packager.CueCommand{Cue: buildCue(fmt.Sprint("small-", index))}, s.now)
