@@ -352,6 +352,6 @@ func (b *broadcast) handleCommit(header *media.Header) {
 		b.service.etcdSpace.RequestRead()
 	}
 	b.confirmStreamKey()
-	b.acknowledgeRecord(header, record.Progress)
+	b.acknowledgeRecord(header, record.Progress, delay)
 	b.waiters = slices.DeleteFunc(b.waiters, func(waiter func() bool) bool { return waiter() })
 }

@@ -271,7 +271,7 @@ func (b *broadcast) confirmFinishIfCommitted() {
 	}
 }
 
-func (b *broadcast) acknowledgeRecord(header *media.Header, progress packager.Progress) {
+func (b *broadcast) acknowledgeRecord(header *media.Header, progress packager.Progress, commitDelay time.Duration) {
 	if conn := b.session.conn; conn != nil && conn.Hello.SessionID == progress.SessionID {
 		b.reportAudience()
 		acknowledgement := native.Acknowledgement{
@@ -280,6 +280,8 @@ func (b *broadcast) acknowledgeRecord(header *media.Header, progress packager.Pr
 			Position:  header.Position,
 			StartTime: progress.StartTime,
 			EndTime:   progress.EndTime,
+
+			CommitDelay: commitDelay,
 		}
 		if acknowledgement.IsUrgent = b.writer.IsUrgent(); len(b.uncommitted) == 0 {
 			acknowledgement.HoldDuration = b.packager.PredictPartDuration()

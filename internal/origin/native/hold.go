@@ -10,9 +10,9 @@ import (
 const MaxHoldDuration = media.PartTarget + 50*time.Millisecond
 
 const (
-	// maxFastCommitDelay is the time from a part's last frame to its acknowledgement that shows a short and fast link. On a host's
-	// usual uplink, a part that is sent at once would arrive up to its own duration later.
-	maxFastCommitDelay = 5 * time.Millisecond
+	// maxFastLinkDelay is the time from a part's last frame to its acknowledgement, less the CommitDelay, that shows a short and fast
+	// link. On a host's usual uplink, a part that is sent at once would arrive up to its own duration later.
+	maxFastLinkDelay = 5 * time.Millisecond
 	// fastLinkDuration is how long that evidence lasts.
 	fastLinkDuration = 5 * time.Second
 )
@@ -25,16 +25,16 @@ type frameHold struct {
 	// timer runs while isHolding.
 	timer     *time.Timer
 	isHolding bool
-	// fastCommitTime is the last acknowledgement within maxFastCommitDelay.
-	fastCommitTime time.Time
+	// fastLinkTime is the last acknowledgement within maxFastLinkDelay.
+	fastLinkTime time.Time
 }
 
 // start takes the time at which the acknowledged part's last batch was written, or zero. An adapter's link is within the cluster.
 func (h *frameHold) start(acknowledgement *Acknowledgement, writeTime, now time.Time, isAdapter bool) {
-	if isAdapter || now.Sub(writeTime) < maxFastCommitDelay {
-		h.fastCommitTime = now
+	if isAdapter || now.Sub(writeTime)-acknowledgement.CommitDelay < maxFastLinkDelay {
+		h.fastLinkTime = now
 	}
-	if h.startTime, h.endTime = acknowledgement.EndTime, acknowledgement.EndTime; !acknowledgement.IsUrgent || now.Sub(h.fastCommitTime) < fastLinkDuration {
+	if h.startTime, h.endTime = acknowledgement.EndTime, acknowledgement.EndTime; !acknowledgement.IsUrgent || now.Sub(h.fastLinkTime) < fastLinkDuration {
 		h.endTime += acknowledgement.HoldDuration
 	}
 }

@@ -44,18 +44,23 @@ func TestPublisherHoldsOnlyTheFramesThatCannotCompleteAPart(t *testing.T) {
 }
 
 func TestPublisherHoldsTheFramesOfAWatchedChannelOnlyOnAFastLink(t *testing.T) {
-	for commitDelay, expectedAge := range map[time.Duration]time.Duration{time.Millisecond: native.MaxHoldDuration, 20 * time.Millisecond: 0} {
+	for _, test := range []struct{ linkDelay, commitDelay, expectedAge time.Duration }{
+		{time.Millisecond, 0, native.MaxHoldDuration},
+		{time.Millisecond, 40 * time.Millisecond, native.MaxHoldDuration},
+		{20 * time.Millisecond, 0, 0},
+		{20 * time.Millisecond, 40 * time.Millisecond, 0},
+	} {
 		memnet.RunTest(t, func(t *testing.T) {
 			origin := startOrigin(t)
 			publisher := startPublisher(t, native.PublisherConfig{Addresses: []string{origin.address}})
 			conn := origin.accept(native.Acceptance{})
 			writeFrames(t, publisher, 0)
 			endTime := int64(receiveInput(t, conn).Frames[0].Duration)
-			time.Sleep(commitDelay)
-			conn.Acknowledge(native.Acknowledgement{NextEntry: 1, EndTime: endTime, HoldDuration: 6 * endTime, IsUrgent: true})
+			time.Sleep(test.linkDelay + test.commitDelay)
+			conn.Acknowledge(native.Acknowledgement{NextEntry: 1, EndTime: endTime, HoldDuration: 6 * endTime, IsUrgent: true, CommitDelay: test.commitDelay})
 			time.Sleep(time.Millisecond)
 			writeFrames(t, publisher, 1)
-			require.Equal(t, expectedAge, receiveInput(t, conn).Age)
+			require.Equal(t, test.expectedAge, receiveInput(t, conn).Age, "%+v", test)
 		})
 	}
 }

@@ -128,6 +128,8 @@ type Acknowledgement struct {
 	HoldDuration int64
 	// IsUrgent reports that viewers wait for the parts. Only an encoder whose link carries a whole part in a few milliseconds may then hold frames.
 	IsUrgent bool
+	// CommitDelay is the time from the arrival of the record's last frame at the writer to this acknowledgement.
+	CommitDelay time.Duration
 }
 
 // Acknowledgements take the place of heartbeats. After one, the next heartbeat follows 210 ms later, when the next acknowledgement is
@@ -245,6 +247,7 @@ func (a *Acknowledgement) marshal() []byte {
 	encoder.Int(a.EndTime)
 	encoder.Int(a.HoldDuration)
 	encoder.Bool(a.IsUrgent)
+	encoder.Int(a.CommitDelay.Microseconds())
 	return encoder.Buffer
 }
 
@@ -259,6 +262,9 @@ func unmarshalAcknowledgement(body []byte) (Acknowledgement, error) {
 	}
 	if decoder.HasMore() {
 		acknowledgement.HoldDuration, acknowledgement.IsUrgent = decoder.Int(), decoder.Bool()
+	}
+	if decoder.HasMore() {
+		acknowledgement.CommitDelay = media.DecodeDelay(decoder)
 	}
 	return acknowledgement, decoder.Err()
 }

@@ -105,7 +105,6 @@ func (o observer) OnWriterStarted(log *partlog.Writer) {
 		suspensionChanges: make(chan struct{}, 1),
 		done:              make(chan struct{}),
 	}
-	writer.isWatched.Store(true)
 	o.writers[log] = writer
 	o.onWriter(writer)
 }
@@ -115,7 +114,7 @@ func (o observer) OnCommitted(log *partlog.Writer, record *media.Record, latency
 	o.metrics.commitSeconds.Observe(latency.Seconds())
 	writer := o.writers[log]
 	writer.unrecordedEvents.Store(new(record.Events))
-	writer.isWatched.Store(log.HasViewers())
+	writer.canDeferAppends.Store(log.CanDeferAppends())
 	writer.isUrgent.Store(log.HasViewers() && o.node.GetQueueDelay() == 0)
 	writer.committed <- &record.Header // Append has reserved the space.
 	writer.uncommittedCount.Add(-1)

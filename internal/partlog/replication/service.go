@@ -162,7 +162,7 @@ func (s *Service) tick() {
 		s.node.ConfirmBroadcasts(uptime)
 	}
 	s.node.Tick()
-	s.writerTasks.runTasks()
+	s.runDeferredAppends()
 	s.disk.reportBlockedWrite()
 	s.metrics.setChannelCounts(s.node.CountChannels())
 	s.metrics.suspendedChannels.Set(float64(s.node.CountSuspendedChannels()))

@@ -28,13 +28,13 @@ type Writer struct {
 	committed        chan *media.Header
 	stalled          chan struct{}
 	isSuspended      atomic.Bool
-	// isWatched and isUrgent are as of the last commit.
-	isWatched, isUrgent atomic.Bool
-	suspensionChanges   chan struct{}
-	done                chan struct{}
-	err                 error
-	newestLoaded        atomic.Pointer[media.Header]
-	unrecordedEvents    atomic.Pointer[[]media.Event]
+	// canDeferAppends and isUrgent are as of the last commit.
+	canDeferAppends, isUrgent atomic.Bool
+	suspensionChanges         chan struct{}
+	done                      chan struct{}
+	err                       error
+	newestLoaded              atomic.Pointer[media.Header]
+	unrecordedEvents          atomic.Pointer[[]media.Event]
 }
 
 // Append sets the record's Timeline, Index and Events and starts its replication, without waiting for it. The record is
@@ -51,7 +51,7 @@ func (w *Writer) Append(record *media.Record) error {
 	record.Timeline, record.Index = w.Timeline, w.nextIndex
 	w.nextIndex++
 	w.uncommittedCount.Add(1)
-	w.service.queueAppend(func() { w.log.Append(record) }, w.isWatched.Load())
+	w.service.queueAppend(func() { w.log.Append(record) }, w.canDeferAppends.Load())
 	return nil
 }
 

@@ -1,14 +1,20 @@
 package replication
 
-import "sync"
+import (
+	"sync"
+	"time"
+
+	"vaselka/internal/partlog"
+)
 
 // writerQueue holds the appends and the other changes of Writers, in order. Their backlogs bound it. A change that took the loop's own
 // queue could be overtaken by a later append.
 type writerQueue struct {
 	mutex   sync.Mutex
 	pending []func()
-	// spare belongs to the loop.
-	spare []func()
+	// The remaining fields belong to the loop.
+	spare     []func()
+	batchedAt time.Duration
 }
 
 func (q *writerQueue) addTask(task func()) {
@@ -30,11 +36,20 @@ func (q *writerQueue) runTasks() {
 	q.spare = taken
 }
 
-// queueAppend lets a record that no viewer waits for wait for the next tick, or for one that is watched. It then shares its
-// messages' system calls and its syncs with other records.
-func (s *Service) queueAppend(appendRecord func(), isWatched bool) {
-	if s.writerTasks.addTask(appendRecord); isWatched {
+// queueAppend lets a record wait for runDeferredAppends, or for one that cannot wait. It then shares its messages' system calls and
+// its syncs with other records.
+func (s *Service) queueAppend(appendRecord func(), canDefer bool) {
+	if s.writerTasks.addTask(appendRecord); !canDefer {
 		s.run(s.writerTasks.runTasks)
+	}
+}
+
+// runDeferredAppends is called at each tick.
+func (s *Service) runDeferredAppends() {
+	q, now := &s.writerTasks, s.clock.readUptime()
+	if !s.node.IsBatching() || now-q.batchedAt >= partlog.BatchInterval-partlog.TickInterval/2 {
+		q.batchedAt = now
+		q.runTasks()
 	}
 }
 
