@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
@@ -84,8 +82,8 @@ type broadcast struct {
 	// committed is the progress of the last committed record.
 	committed packager.Progress
 	// waiters are checked after each commit, and removed when they return true.
-	waiters    []func() bool
-	cueLimiter *rate.Limiter
+	waiters     []func() bool
+	cueLimiters cueLimiters
 	// loadedCueIDs is nil unless the packager awaits the IDs that earlier writers have used.
 	loadedCueIDs <-chan []metadata.Entry[struct{}]
 	// hasMarks reports that an encoder has sent a cue. etcd's use of its quota is then followed, to be known at the next one.
@@ -130,7 +128,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		streamKeyID:         cmp.Or(resumed.Progress().StreamKeyID, writer.StreamKeyID), // etcd may be behind the log.
 		source:              writer.Source,
 		committed:           resumed.Progress(),
-		cueLimiter:          rate.NewLimiter(cueRatePerSecond, cueBurst),
+		cueLimiters:         newCueLimiters(),
 		retention:           media.Retention + media.MaxListingDelay,
 		releaseTime:         now.Add(config.IdleTimeout),
 	}

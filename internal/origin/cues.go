@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"vaselka/internal/media"
 	"vaselka/internal/origin/packager"
 	"vaselka/internal/partlog"
@@ -14,8 +16,11 @@ import (
 
 // Every revision of a cue is stored in etcd and becomes a webhook, so their rate per channel is limited.
 const (
-	cueRatePerSecond = 2
-	cueBurst         = 16
+	cueStartsPerSecond = 2
+	cueStartBurst      = 16
+	// An auction's 20 updates a second leave room to catch up after a pause.
+	cueUpdatesPerSecond = 25
+	cueUpdateBurst      = 50
 	// maxUnrecordedSize bounds the bytes of the events that each record carries while etcd is unavailable, and
 	// eventOverhead is about those of an event without its cue's text.
 	maxUnrecordedSize = 64 << 10
@@ -48,6 +53,13 @@ type CueAnswer struct {
 	// the writer knows that it has.
 	Timeline      media.TimelineID `json:"timeline,omitempty"`
 	EventPosition media.Position   `json:"event_position,omitzero"`
+}
+
+// cueLimiters has a channel's rate limits.
+type cueLimiters struct{ starts, updates *rate.Limiter }
+
+func newCueLimiters() cueLimiters {
+	return cueLimiters{rate.NewLimiter(cueStartsPerSecond, cueStartBurst), rate.NewLimiter(cueUpdatesPerSecond, cueUpdateBurst)}
 }
 
 type cueError struct {
@@ -152,7 +164,7 @@ func (b *broadcast) decideCueRequest(request CueRequest) (*packager.CueResult, e
 }
 
 // admitCueRevision returns nil if a cue may start or change now. An end needs no admission.
-func (b *broadcast) admitCueRevision(_ packager.CueAction, now time.Time) error {
+func (b *broadcast) admitCueRevision(action packager.CueAction, now time.Time) error {
 	size := 0
 	for _, event := range b.writer.ListUnrecordedEvents() {
 		size += eventOverhead + event.Cue.MeasureText()
@@ -160,8 +172,12 @@ func (b *broadcast) admitCueRevision(_ packager.CueAction, now time.Time) error 
 	if size > maxUnrecordedSize {
 		return fmt.Errorf("%w: etcd has not recorded %d bytes of earlier changes, limit %d", packager.ErrTooManyCues, size, maxUnrecordedSize)
 	}
-	if !b.cueLimiter.AllowN(now, 1) {
-		return fmt.Errorf("%w: the limit is %d per second, in bursts of %d", packager.ErrTooManyCues, cueRatePerSecond, cueBurst)
+	limiter, actionName := b.cueLimiters.starts, "starts"
+	if action == packager.CueUpdate {
+		limiter, actionName = b.cueLimiters.updates, "updates"
+	}
+	if !limiter.AllowN(now, 1) {
+		return fmt.Errorf("%w: the limit is %v %s per second, in bursts of %d", packager.ErrTooManyCues, limiter.Limit(), actionName, limiter.Burst())
 	}
 	return nil
 }
