@@ -7,3 +7,30 @@ an edge watches its network interface, witnesses are on other machines, and hear
 cost deal reach or failover time on a real network with a round trip of 3 ms.
 
 The smallest test is `bench machine` on nine machines with three control machines, at the density of 250, alternating with `219071b` on the same machines.
+
+## First answer
+
+`23f517bb` and `219071b` each ran `2m` and `1m-tls` once, scaled by 9/250, alternately. **All four runs were invalid:** hosts withheld 1 to 61% of the machines' CPU time, and more in the first
+two runs of the new code than of the old. They are no measurement, but they agree on a direction.
+
+| Run | Deal reach | kbit/s | Delivery p50 | Commit p50; p99 | Frames lost | Reach on the worst machine, with its stolen share |
+|---|--:|--:|--:|--:|--:|--:|
+| `2m`, new | 86.5% | 1,105 | 114 ms | 30; 800 ms | 102 | 27%, 61% |
+| `2m`, `219071b` | 92.3% | 1,684 | 46 ms | 15; 200 ms | 0 | 78%, 57% |
+| `1m-tls`, new | 89.5% | 1,661 | 113 ms | 30; 800 ms | 54 | 51%, 53% |
+| `1m-tls`, `219071b` | 93.8% | 1,923 | 70 ms | 15; 200 ms | 0 | 91%, 51% |
+
+P1, P2 and P4 held, and the cluster formed and survived its zone's loss. The logs showed one cause of the difference. The origin on the worst machine reported a queue delay, so its peers
+kept it as a writer. It suspended 16 channels beside eight origins that had CPU time, and kept its most watched ones, whose viewers were on every machine.
+Shedding assumed that load causes a shortage, so that fewer channels cure it. A host that withholds CPU time does so whatever the load.
+
+## An origin that is starved alone
+
+It now offers its channels, the most watched first, once over two thirds of its peers have reported spare CPU time after its shortage began. In the simulation, one origin of six gets half of its need (four seeds):
+
+| Share of the time in which its channels play | First 4 s | Next 6 s | Next 6 s |
+|---|--:|--:|--:|
+| Offer only suspended channels, after 2 s, 2% at a time | 46 to 53% | 62 to 75% | 91 to 98% |
+| **Offer all, when starved alone** | 72 to 84% | 98 to 100% | 100% |
+
+A shortage that all origins share still moves no channel (12 seeds).

@@ -161,6 +161,12 @@ func (c *channel) isWaitingForCPU() bool {
 // adjustSuspensions runs once per pingInterval.
 func (n *Node) adjustSuspensions() {
 	now, s, delay := n.readClock(), &n.shedding, n.saturation.delay
+	isStarvedAlone := n.isStarvedAlone()
+	if isStarvedAlone {
+		running, suspended := n.rankWriters()
+		// The most watched channels move first, because a host can withhold CPU time whatever the node's load.
+		n.offerChannels(append(running, suspended...), maxSuspendedShare)
+	}
 	if s.suspendedCount == 0 && !n.isSaturated() {
 		return
 	}
@@ -201,9 +207,28 @@ func (n *Node) adjustSuspensions() {
 		}
 	}
 	// The peers' loads must be recent, and must reflect a shortage that began at the same time as this node's.
-	if delay < failureTimeout && now-s.firstSuspendedAt >= ProgressTimeout {
-		n.handOverSuspended(suspended)
+	if !isStarvedAlone && delay < failureTimeout && now-s.firstSuspendedAt >= ProgressTimeout {
+		n.offerChannels(slices.DeleteFunc(suspended, func(c *channel) bool { return !c.writer.isSuspended }), offeredShare)
 	}
+}
+
+// isStarvedAlone reports that the node keeps lacking CPU time, while over two thirds of its peers have had spare CPU time since that began.
+// Moving its channels then adds to no overload. The takeovers of a failover load the nodes unevenly, but end by themselves.
+func (n *Node) isStarvedAlone() bool {
+	now, s := n.readClock(), &n.saturation
+	if n.GetQueueDelay() < SaturatedDelay || now-s.busyAt > pingInterval || s.busyAt-s.busySince < sheddingInterval+s.delay ||
+		now-n.shedding.recoveredAt < ProgressTimeout {
+		return false
+	}
+	peerCount, idleCount := 0, 0
+	for _, p := range n.peers {
+		if p.isMonitored {
+			if peerCount++; n.isResponsive(p) && p.isEligibleWriter && p.answeredUpTo > s.busySince+pingInterval {
+				idleCount++
+			}
+		}
+	}
+	return 3*idleCount > 2*peerCount
 }
 
 func calculateShare(share float64, count int) int { return int(math.Ceil(share * float64(count))) }
@@ -257,16 +282,16 @@ func (w *Writer) mayOmitRound() bool {
 		!slices.ContainsFunc(w.followers, func(f *follower) bool { return f.confirmed.Round < w.round })
 }
 
-// handOverSuspended offers the first few of the suspended channels to the peers that have spare CPU time, such as those of a zone that
+// offerChannels offers the first of channels, up to share of the node's writers, to the peers that have spare CPU time, such as those of a zone that
 // has returned. A peer that has not loaded a channel's state takes the next offer.
-func (n *Node) handOverSuspended(suspended []*channel) {
+func (n *Node) offerChannels(channels []*channel, share float64) {
 	idle := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool {
 		// The numbers of writers say nothing about CPU time, since this node may have less of it than its peers.
 		isFull := p.load.WriterCount >= n.load.WriterCount && p.load.WriterCount*copyCount >= p.capacity
 		return !p.isRegistered || !n.isResponsive(p) || p.health != HealthGood || p.queueDelay > 0 || isFull
 	})
-	for _, c := range suspended[:min(len(suspended), maxBusyTakeoverCount*len(idle), calculateShare(offeredShare, n.load.WriterCount))] {
-		if w := c.writer; w.isSuspended && c.takeover == nil && !c.state.IsClosing && n.areStatesFresh() {
+	for _, c := range channels[:min(len(channels), maxBusyTakeoverCount*len(idle), calculateShare(share, n.load.WriterCount))] {
+		if w := c.writer; c.takeover == nil && !c.state.IsClosing && n.areStatesFresh() {
 			n.send(idle[c.seed%uint64(len(idle))].Name, &Message{Type: TypeHandover, Key: w.key, ViewerCount: c.roundViewerCount()})
 		}
 	}

@@ -297,3 +297,18 @@ func TestModelCollapsesWithoutQueueDelays(t *testing.T) {
 	require.Less(t, w.measurePlayingShare(w.shows[:2*maxHostCount], 4*time.Second), 0.05)
 
 }
+
+func TestStarvedOriginHandsOverItsMostWatchedChannelsFirst(t *testing.T) {
+	t.Parallel()
+	forEachLoadedWorld(t, func(t *testing.T, w *loadedWorld) {
+		w.setCPUShare(3)
+		w.runUntil(w.now + partlog.HoldDownPeriod)
+		starved := w.findHost(w.shows[0].state.WriterName())
+		ownShows := slices.DeleteFunc(slices.Clone(w.shows), func(s *show) bool { return s.state.WriterName() != starved.identity.Name })
+		starved.process.processor.coreCount = 0.5 * w.neededCores
+		w.runUntil(w.now + 3*time.Second)
+		require.NotEqual(t, starved.identity.Name, w.shows[0].state.WriterName())
+		w.runUntil(w.now + time.Second)
+		require.GreaterOrEqual(t, w.measurePlayingShare(ownShows, 6*time.Second), 0.9)
+	})
+}
