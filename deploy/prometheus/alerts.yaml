@@ -64,6 +64,55 @@ groups:
         annotations:
           summary: '{{ $value }} {{ $labels.role }} nodes have failed. Restart them, or run "vaselka node remove".'
 
+      - alert: VaselkaRegionLost
+        expr: max by (region) (vaselka_cluster_region_reporting_nodes) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "No node of {{ $labels.region }} reports. Its viewers play elsewhere, and the loss of another region would stop etcd."
+
+      - alert: VaselkaRegionLinkFailed
+        expr: vaselka_fanout_detour_channels > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the writers of {{ $value }} channels, and receives them through a third region."
+
+      - alert: VaselkaRegionCapacityLow
+        expr: >-
+          scalar(max(vaselka_cluster_viewers))
+          > scalar(max(vaselka_cluster_viewer_capacity)) - max by (region) (vaselka_cluster_region_viewer_capacity)
+          and on () count(max by (region) (vaselka_cluster_region_viewer_capacity)) > 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The other regions could not absorb the loss of {{ $labels.region }}."
+
+      - alert: VaselkaRungsShed
+        expr: vaselka_fanout_shed_channels > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The far link of {{ $labels.instance }} cannot carry the upper rungs of {{ $value }} channels."
+
+      - alert: VaselkaCDNSilent
+        expr: >-
+          sum by (cdn) (increase(vaselka_router_cdn_assignments_total{cdn!=""}[1m])) > 10
+          and sum by (cdn) (increase(vaselka_edge_cdn_requests_total[1m])) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: 'Routers send viewers to {{ $labels.cdn }}, and no edge gets a request from it. Set its weight to 0 with "vaselka pathway set".'
+
+      - alert: VaselkaCDNDealReachLow
+        expr: >-
+          sum by (cdn) (rate(vaselka_edge_cdn_on_time_seconds_total[2m]))
+          / (sum by (cdn) (rate(vaselka_edge_cdn_timed_seconds_total[2m])) > 20) < 0.75
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the viewers on {{ $labels.cdn }} would see a deal within 3 s."
+
       - alert: VaselkaViewersDoNotStart
         expr: max(vaselka_cluster_unstarted_viewers) > clamp_min(0.05 * max(vaselka_cluster_viewers), 5)
         for: 1m

@@ -189,3 +189,51 @@ tests:
         eval_time: 12m
         exp_samples:
           - { value: 1, labels: 'ALERTS{alertname="VaselkaReplayUnavailable",alertstate="firing",severity="warning"}' }
+
+  - name: a region is lost only if no control node hears it, and a failed link or a shed rung warns
+    interval: 1m
+    input_series:
+      - { series: 'vaselka_cluster_region_reporting_nodes{instance="c1",region="a"}', values: 0x6 }
+      - { series: 'vaselka_cluster_region_reporting_nodes{instance="c2",region="a"}', values: 0x6 }
+      - { series: 'vaselka_cluster_region_reporting_nodes{instance="c1",region="b"}', values: 0x6 }
+      - { series: 'vaselka_cluster_region_reporting_nodes{instance="c2",region="b"}', values: 9x6 }
+      - { series: 'vaselka_fanout_detour_channels{instance="r1"}', values: 2x6 }
+      - { series: 'vaselka_fanout_shed_channels{instance="r2"}', values: 1x6 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 6m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaRegionLost",alertstate="firing",region="a",severity="page"}' }
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaRegionLinkFailed",alertstate="firing",instance="r1",severity="warning"}' }
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaRungsShed",alertstate="firing",instance="r2",severity="warning"}' }
+
+  - name: a region with most of the capacity cannot be lost
+    interval: 1m
+    input_series:
+      - { series: 'vaselka_cluster_viewers{instance="c1"}', values: 500x6 }
+      - { series: 'vaselka_cluster_viewer_capacity{instance="c1"}', values: 1000x6 }
+      - { series: 'vaselka_cluster_region_viewer_capacity{instance="c1",region="a"}', values: 600x6 }
+      - { series: 'vaselka_cluster_region_viewer_capacity{instance="c1",region="b"}', values: 200x6 }
+      - { series: 'vaselka_cluster_region_viewer_capacity{instance="c1",region="c"}', values: 200x6 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 6m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaRegionCapacityLow",alertstate="firing",region="a",severity="warning"}' }
+
+  - name: a silent CDN and a late one are named, and an unused one is not
+    interval: 15s
+    input_series:
+      - { series: 'vaselka_router_cdn_assignments_total{cdn="silent"}', values: 0+50x32 }
+      - { series: 'vaselka_router_cdn_assignments_total{cdn="late"}', values: 0+50x32 }
+      - { series: 'vaselka_edge_cdn_requests_total{cdn="silent"}', values: 7x32 }
+      - { series: 'vaselka_edge_cdn_requests_total{cdn="unused"}', values: 0x32 }
+      - { series: 'vaselka_edge_cdn_requests_total{cdn="late"}', values: 0+500x32 }
+      - { series: 'vaselka_edge_cdn_timed_seconds_total{cdn="late"}', values: 0+1500x32 }
+      - { series: 'vaselka_edge_cdn_on_time_seconds_total{cdn="late"}', values: 0+750x32 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 8m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaCDNSilent",alertstate="firing",cdn="silent",severity="page"}' }
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaCDNDealReachLow",alertstate="firing",cdn="late",severity="warning"}' }

@@ -169,3 +169,22 @@ func TestClusterPageShowsThatEveryIngestNodeHasStopped(t *testing.T) {
 	harness.WaitForText(t, page, "detail", "No ingest node is up, so the host cannot reconnect")
 	harness.CheckLayouts(t, page, "cluster-no-ingest")
 }
+
+func TestClusterPageAndMetricsShowALostRegion(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{
+		RegionCount: 3, NodeCounts: map[topology.Role]int{topology.RoleOrigin: 2, topology.RoleRelay: 0, topology.RoleEdge: 1},
+	})
+	page := openClusterPage(t, cluster, cluster.AdminToken)
+	harness.WaitForScript(t, page, `regions.innerText.match(/5 of 5 nodes up/g)?.length === 3`)
+	for _, node := range cluster.Nodes {
+		if node.Region == "region-3" {
+			node.Kill()
+		}
+	}
+	harness.WaitForScript(t, page, `/region-2\s+Up[^]*region-3\s+Lost/.test(regions.innerText)`)
+	harness.WaitUntil(t, "the metrics of the regions", func() bool {
+		_, text := harness.FetchURL(t, cluster.AdminURL+"/metrics")
+		return strings.Contains(text, `region_reporting_nodes{region="region-3"} 0`) && strings.Contains(text, `region_reporting_nodes{region="region-1"} 5`)
+	})
+}

@@ -40,6 +40,7 @@ func (c clusterCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		channelsDescription, backupsDescription, underReplicatedDescription, nodesDescription, unstartedDescription, timedDescription, onTimeDescription,
 		dealReachDescription, stallShareDescription, viewersDescription, capacityDescription,
+		regionNodesDescription, regionViewersDescription, regionCapacityDescription,
 	} {
 		descriptions <- description
 	}
@@ -97,7 +98,9 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(stallShareDescription, float64(countAlertingStalls(withHealthyHost))/float64(max(withHealthyHost.PlayerReportCount, minReportCount)))
 
 	viewerCount, capacity, nodeCounts := 0, 0, map[[2]string]float64{}
-	for _, node := range c.api.describeNodes().Nodes {
+	nodes := c.api.describeNodes().Nodes
+	collectRegionMetrics(nodes, sendGauge)
+	for _, node := range nodes {
 		nodeCounts[[2]string{string(node.Role), string(node.State)}]++
 		viewerCount += node.ViewerCount
 		if !node.IsDraining {

@@ -4,6 +4,7 @@ import { fetchJSON, sendRequest, TokenError } from "./admin-api.js";
 import { compareChannels, healthLabels, renderChannels, renderDetail } from "./channels.js";
 import { createElement, getElement, setText, updateChildren } from "./dom.js";
 import { hasFailed, renderNodes } from "./nodes.js";
+import { renderRegions } from "./regions.js";
 
 /** @import { Channel, ClusterNode, Health } from "./admin-api.js" */
 
@@ -72,6 +73,7 @@ function renderCluster({ channels, nodes, current, selectedChannel }) {
   renderChannelList();
   renderDetail(selectedChannel, nodes);
   renderNodes(nodes);
+  renderRegions(channels, nodes);
   renderConnection(current ? "ok" : "cluster", current ? "etcd available" : "etcd unavailable");
   Object.assign(getElement("content"), { className: "", hidden: false });
 }
@@ -113,7 +115,7 @@ function signIn(pastedText) {
 /** @param {string} message */
 function signOut(message) {
   sessionStorage.removeItem("token");
-  for (const id of ["summary", "missing-roles", "failed-nodes", "channels", "detail", "nodes"]) updateChildren(id, []);
+  for (const id of ["summary", "missing-roles", "regions", "failed-nodes", "channels", "detail", "nodes"]) updateChildren(id, []);
   setText("login-error", message);
   pollCluster();
 }

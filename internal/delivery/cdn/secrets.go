@@ -57,3 +57,11 @@ func (s Secrets) FindName(secret string) (name string, isFound bool) {
 	}
 	return "", false
 }
+
+// ListNames returns the name of each secret's CDN.
+func (s Secrets) ListNames() (names []string) {
+	for _, secret := range s {
+		names = append(names, secret.name)
+	}
+	return names
+}

@@ -147,14 +147,19 @@ func (s *shard) admitCacheChannel(name string, now time.Time) bool {
 // recordSharedRequest counts the report of a request below cdn.PathPrefix. CMCD without a report is ignored: it belongs
 // to whichever viewer happened to miss the cache.
 func (s *session) recordSharedRequest(shared *sharedStream, served *channel, escapedCMCD string, now time.Time) {
+	counters := s.shard.edge.metrics.cdns[shared.cdnName]
+	counters.requests.Inc()
 	if shared.channel = served; !shared.hasReport {
 		return
 	}
+	counters.viewingSeconds.Add(shared.report.ViewingTime.Seconds())
 	served.cdnAudience.Add(shared.report, now.Sub(served.createdAt))
 	if report := cmcd.Parse("", escapedCMCD); report.HasMeasurements {
 		s.shard.edge.metrics.observePlayerReport(report)
 		// All viewers have the cache's address, so stalls cannot be limited by their source. Their missed time counts.
 		report.HasStalled = false
 		served.playerReports.Add(report, now)
+		counters.timedSeconds.Add(report.WatchedTime.Seconds())
+		counters.onTimeSeconds.Add(report.OnTime.Seconds())
 	}
 }

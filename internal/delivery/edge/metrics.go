@@ -71,6 +71,7 @@ func classifyResponse(response *httpserver.Response) outcome {
 type metrics struct {
 	requests *prometheus.CounterVec
 	stalls   prometheus.Histogram
+	cdns     map[string]*cdnMetrics
 
 	playerReports, playerStalls, playerStartups   prometheus.Counter
 	playerBuffer, playerBitrate, playerThroughput prometheus.Histogram
@@ -103,6 +104,7 @@ func newMetrics(registerer prometheus.Registerer, edge *Edge) *metrics {
 	newGauge("vaselka_edge_channels", "Subscribed channels.", func() int { return len(edge.channels.list()) })
 	rateBuckets := prometheus.ExponentialBuckets(32_000, 2, 8)
 	return &metrics{
+		cdns: newCDNMetrics(registerer, edge.channels.config.CDN.Secrets),
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "vaselka_edge_requests_total", Help: "Playback requests.",
 		}, []string{"resource", "outcome"}),

@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"vaselka/internal/transport/wire"
 )
 
@@ -29,16 +27,13 @@ type parentLink struct {
 	peerName, peerAddress string
 	connections           *bundle
 	// barrierConn exists only while barriers are isolated.
-	barrierConn *wire.Conn
-	// crossRegionBytes is nil within a region.
-	crossRegionBytes prometheus.Counter
+	barrierConn     *wire.Conn
+	isInOtherRegion bool
 }
 
 func (n *Node) connect(target *parent) link {
 	l := &parentLink{node: n, target: target, peerName: target.node.Name, peerAddress: target.node.PeerAddress}
-	if n.tree.isInOtherRegion(target.node) {
-		l.crossRegionBytes = n.tree.metrics.crossRegionBytes.WithLabelValues(target.node.Region)
-	}
+	l.isInOtherRegion = n.tree.isInOtherRegion(target.node)
 	conn := n.config.Dialer.Connect(l.peerAddress, mediaService, linkOptions)
 	l.connections = newBundle(conn)
 	go func() {
@@ -107,8 +102,8 @@ func (l *parentLink) handleMessage(received wire.Message) error {
 		return err
 	}
 	n.tree.metrics.receivedBytes.Add(float64(len(received.Body)))
-	if l.crossRegionBytes != nil {
-		l.crossRegionBytes.Add(float64(len(received.Body)))
+	if l.isInOtherRegion {
+		n.tree.metrics.crossRegionBytes.Add(float64(len(received.Body)))
 	}
 	if decoded.messageType == typeRecord {
 		n.tree.metrics.receivedRecordCount.Inc()

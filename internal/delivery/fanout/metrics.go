@@ -7,7 +7,7 @@ import (
 
 type metrics struct {
 	channelCount, shedChannelCount, detourCount prometheus.Gauge
-	crossRegionBytes                            *prometheus.CounterVec
+	crossRegionBytes                            prometheus.Counter
 	parentChangeCount                           prometheus.Counter
 	receivedRecordCount                         prometheus.Counter
 	receivedBytes                               prometheus.Counter
@@ -31,9 +31,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		detourCount: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "vaselka_fanout_detour_channels", Help: "Channels that this relay receives through another region's relay, because it cannot reach their writers.",
 		}),
-		crossRegionBytes: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "vaselka_fanout_cross_region_bytes_total", Help: "Message bytes received from parents in another region, by that region.",
-		}, []string{"source_region"}),
+		crossRegionBytes:    newCounter("cross_region_bytes_total", "Message bytes received from parents in another region."),
 		parentChangeCount:   newCounter("parent_changes_total", "Choices of a parent for a channel, the first included."),
 		receivedRecordCount: newCounter("received_records_total", "Records received from parents."),
 		receivedBytes:       newCounter("received_bytes_total", "Message bytes received from parents."),

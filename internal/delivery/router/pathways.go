@@ -71,17 +71,19 @@ func (f *fleet) measureHeadroom(config *Config) (headroom cdn.Headroom) {
 // selectPathways returns a primary and usually a backup for one viewer, or nothing.
 func (r *Router) selectPathways(request *playlistRequest) []topology.Node {
 	location, fromURL := request.query.Get("location"), request.query.Get(fromParameter)
-	if len(r.config.CDNs) == 0 {
+	var assigned cdn.Assignment
+	if len(r.config.CDNs) > 0 {
+		assigned = r.divider.assign(time.Now(), r.listChoices(request), r.selector.fleet.Load())
+	}
+	if len(assigned.CDNs) == 0 {
+		r.edgeViewerCount.Inc()
 		return r.selectEdges(request.Channel, location, fromURL)
 	}
-	assigned := r.divider.assign(time.Now(), r.listChoices(request), r.selector.fleet.Load())
 	nodes := make([]topology.Node, 0, pathwayCount)
 	for _, pathway := range assigned.CDNs {
 		nodes = append(nodes, describeCDN(pathway))
 	}
-	if len(nodes) == 0 {
-		return r.selectEdges(request.Channel, location, fromURL)
-	}
+	r.cdnViewerCount.WithLabelValues(assigned.CDNs[0].Name).Inc()
 	if assigned.HasEdgeBackup {
 		nodes = append(nodes, r.selectEdges(request.Channel, location, fromURL)...)
 	}

@@ -85,6 +85,8 @@ type Router struct {
 	httpserver.Server
 	config          Config
 	responseCount   *prometheus.CounterVec
+	cdnViewerCount  *prometheus.CounterVec
+	edgeViewerCount prometheus.Counter
 	lookupSemaphore chan struct{}
 	// thumbnails maps a thumbnailKey to its response.
 	thumbnails sync.Map
@@ -106,9 +108,13 @@ func New(config Config) (router *Router, err error) {
 		responseCount: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "vaselka_router_responses_total", Help: "Responses to playback requests, by status code.",
 		}, []string{"code"}),
+		cdnViewerCount: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
+			Name: "vaselka_router_cdn_assignments_total", Help: "Selections of a CDN as a viewer's first pathway. The empty name stands for the edges.",
+		}, []string{"cdn"}),
 		playlists:       map[playlistKey]*httpserver.Response{},
 		lookupSemaphore: make(chan struct{}, maxLookupCount),
 	}
+	router.edgeViewerCount = router.cdnViewerCount.WithLabelValues("")
 	router.selector = newSelector(&router.config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	router.divider.random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	router.RefreshEdges()
