@@ -22,6 +22,7 @@ const (
 
 var statusCodes = map[native.Reason]int{
 	native.ReasonUnavailable:    http.StatusServiceUnavailable,
+	native.ReasonIsolated:       http.StatusServiceUnavailable,
 	native.ReasonAtCapacity:     http.StatusServiceUnavailable,
 	native.ReasonBusy:           http.StatusConflict,
 	native.ReasonUnknownChannel: http.StatusNotFound,

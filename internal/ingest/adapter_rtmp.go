@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"net/http"
 
 	"vaselka/internal/ingest/rtmp"
 	"vaselka/internal/origin/native"
@@ -27,7 +28,7 @@ func (s *Server) serveRTMP(ctx context.Context, stream *adapterConn) {
 }
 
 func selectRTMPStatus(reason native.Reason) rtmp.StatusCode {
-	if reason == native.ReasonUnavailable || reason == native.ReasonAtCapacity {
+	if statusCodes[reason] == http.StatusServiceUnavailable {
 		return rtmp.StatusFailed
 	}
 	return rtmp.StatusBadName

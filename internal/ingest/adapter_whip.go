@@ -55,10 +55,12 @@ type whipReport struct {
 	// BroadcastID names the broadcast, once it has committed the host's media.
 	BroadcastID string `json:"broadcast_id,omitempty"`
 	// DelaySeconds is the age of the newest picture.
-	DelaySeconds  float64 `json:"delay_seconds"`
-	IsDraining    bool    `json:"draining"`
-	AudienceToken string  `json:"audience_token"`
-	Refusal       string  `json:"refusal,omitempty"`
+	DelaySeconds float64 `json:"delay_seconds"`
+	IsDraining   bool    `json:"draining"`
+	// IsStandby reports that the channel's other encoder is on the air.
+	IsStandby     bool   `json:"standby,omitempty"`
+	AudienceToken string `json:"audience_token"`
+	Refusal       string `json:"refusal,omitempty"`
 }
 
 // startWHIPSession publishes a host's stream until the session or ctx ends. It returns the SDP answer.
@@ -200,7 +202,7 @@ func (s *whipSession) recordProgress(publisher *native.Publisher) {
 }
 
 func (s *Server) buildWHIPReport(session *whipSession) whipReport {
-	report := whipReport{IsDraining: s.drainContext.Err() != nil, AudienceToken: session.audienceToken}
+	report := whipReport{IsDraining: s.drainContext.Err() != nil, AudienceToken: session.audienceToken, IsStandby: session.host.isStandby.Load()}
 	if commit := session.commit.Load(); commit != nil {
 		report.BroadcastID = commit.broadcastID.String()
 		report.IsLive = time.Since(commit.time) < liveTimeout && time.Since(*session.frameTime.Load()) < liveTimeout

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,7 +88,7 @@ func (s *Server) checkCredentials(ctx context.Context, remote client, presented 
 	case s.drainContext.Err() != nil:
 		return fmt.Errorf("node %q is draining", s.Self.Name)
 	case s.CheckIsolation() != nil:
-		return errIsolated
+		return cmp.Or[error](s.CheckIsolation(), errIsolated)
 	case slices.Contains(sharedApplicationNames, presented.channel) &&
 		!s.Channels.Cached(presented.channel).Value.AcceptsStreamKey(presented.streamKey):
 		if presented.channel, err = s.Channels.FindByStreamKey(ctx, presented.streamKey); err != nil {

@@ -192,5 +192,5 @@ func (s *Server) FillReport(report *status.Report) {
 		report.UpdateChannel(h.encoder.channel, func(channel *status.Channel) { channel.Ingest = h.buildReport() })
 	}
 	// This follows the hosts, so that a report without a disconnected host has the cause.
-	report.IsIsolated = s.isolation.isIsolated.Load()
+	report.IsIsolated = s.CheckIsolation() != nil
 }

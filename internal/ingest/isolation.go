@@ -30,6 +30,8 @@ const (
 	// origins may seem to run for recoveryRoundCount, because an election renews every lease.
 	electionRoundCount = 12
 	recoveryRoundCount = 20
+	// regionCutOffDuration is how long the node refuses hosts after its region was found to be cut off, unless etcd answers.
+	regionCutOffDuration = 30 * time.Second
 )
 
 var errIsolated = native.NewRefusal(native.ReasonUnavailable, "the ingest node is cut off from the cluster")
@@ -46,6 +48,8 @@ type isolationMonitor struct {
 	hasContact, isRefused, isIsolated atomic.Bool
 	// answeredZone is nil, or the zone that has answered a probe since the last contact. It may be cut off together with this node.
 	answeredZone atomic.Pointer[string]
+	// regionCutOffTime is nil, or when the origins last said that their region is cut off. An answer of etcd resets it.
+	regionCutOffTime atomic.Pointer[time.Time]
 }
 
 // MonitorIsolation releases and refuses hosts while the node is cut off, until ctx ends. isOriginRunning asks etcd.
@@ -60,10 +64,12 @@ func (s *Server) MonitorIsolation(ctx context.Context, isOriginRunning func(cont
 	})
 }
 
-// CheckIsolation returns an error while the node is cut off from the origins.
+// CheckIsolation returns an error while the node is cut off from the origins, or its region from the others.
 func (s *Server) CheckIsolation() error {
 	if s.isolation.isIsolated.Load() {
 		return errIsolated
+	} else if cutOffTime := s.isolation.regionCutOffTime.Load(); cutOffTime != nil && time.Since(*cutOffTime) < regionCutOffDuration {
+		return native.ErrRegionIsolated
 	}
 	return nil
 }
@@ -73,6 +79,11 @@ func (m *isolationMonitor) run(ctx context.Context, onChange func(isIsolated boo
 	defer probes.Wait()
 	isOutageConfirmed := false
 	for silentRoundCount, roundLimit := 0, isolatedRoundCount; wait.Sleep(ctx, probeInterval); {
+		if cutOffTime := m.regionCutOffTime.Load(); cutOffTime != nil {
+			if _, err := m.isAnyOriginRunning(ctx, nil); err == nil {
+				m.regionCutOffTime.CompareAndSwap(cutOffTime, nil)
+			}
+		}
 		if silentRoundCount++; m.hasContact.Swap(false) {
 			silentRoundCount, isOutageConfirmed = 0, false
 		}

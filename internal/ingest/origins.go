@@ -26,6 +26,24 @@ func (s *Server) listOrigins(channel string) []topology.Node {
 	return origins
 }
 
+// listRegions returns the ingest addresses of the nodes that have this node's role, with its own region first.
+func (s *Server) listRegions(channel string) []native.Region {
+	regions := []native.Region{{Name: s.Self.Region}}
+	for _, node := range topology.RankNodes(channel, s.Directory.ListNodes(s.Self.Role)) {
+		if node.IngestAddress == "" {
+			continue
+		}
+		index := slices.IndexFunc(regions, func(region native.Region) bool { return region.Name == node.Region })
+		if index < 0 {
+			index, regions = len(regions), append(regions, native.Region{Name: node.Region})
+		}
+		if region := &regions[index]; len(region.Addresses) < native.MaxRegionAddressCount {
+			region.Addresses = append(region.Addresses, node.IngestAddress)
+		}
+	}
+	return regions[:min(len(regions), native.MaxRegionCount)]
+}
+
 // nativeHandler serves one connection of a native encoder.
 type nativeHandler struct {
 	server *Server
@@ -38,7 +56,11 @@ func (h nativeHandler) ServeEncoder(ctx context.Context, encoder *native.Encoder
 	if refusal != nil {
 		return refusal
 	}
-	if hello.Channel, hello.HostSession = accepted.channel, s.describeHostSession(); s.Origin != nil {
+	hello.Channel, hello.HostSession, hello.HostRegion = accepted.channel, s.describeHostSession(), s.Self.Region
+	if hello.RequestsRegions && s.Self.Region != "" {
+		encoder.SendRegions(s.listRegions(hello.Channel))
+	}
+	if s.Origin != nil {
 		return s.Origin.ServeEncoder(ctx, encoder)
 	}
 	origins := s.listOrigins(hello.Channel)
@@ -47,5 +69,5 @@ func (h nativeHandler) ServeEncoder(ctx context.Context, encoder *native.Encoder
 	}
 	// The encoder fails over by itself, so each of its attempts gets the next origin, and a drain can disconnect it.
 	target := origins[(hello.Attempt-1)%uint64(len(origins))]
-	return encoder.Proxy(s.drainContext, target.PeerAddress, s.PeerDialer)
+	return encoder.Proxy(s.drainContext, native.Peer{Address: target.PeerAddress, IsDistant: target.Region != s.Self.Region}, s.PeerDialer)
 }

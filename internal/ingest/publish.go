@@ -33,13 +33,18 @@ func (s *Server) publishSource(ctx context.Context, encoder credentials, source 
 	if transcoded, isTranscoded := source.(*transcodedSource); isTranscoded {
 		stream.config.OnAudience = transcoded.transcoder.SetAudience
 	}
-	return stream.run(ctx, source)
+	err := stream.run(ctx, source)
+	if errors.Is(err, native.ErrRegionIsolated) {
+		s.isolation.regionCutOffTime.Store(new(time.Now()))
+	}
+	return err
 }
 
 func (s *Server) buildPublisherConfig(encoder credentials) native.PublisherConfig {
 	return native.PublisherConfig{
 		Channel:           encoder.channel,
 		StreamKey:         encoder.streamKey,
+		Region:            s.Self.Region,
 		IsBackup:          encoder.isBackup,
 		HasDates:          true,
 		PeerDialer:        s.PeerDialer,

@@ -23,7 +23,7 @@ func classifySessionEnd(err error) media.SessionEndCause {
 	refusal, isRefusal := errors.AsType[*native.Refusal](err)
 	_, isNetworkError := errors.AsType[net.Error](err)
 	switch {
-	case errors.Is(err, errIsolated):
+	case errors.Is(err, errIsolated), errors.Is(err, native.ErrRegionIsolated):
 		return media.SessionNodeIsolated
 	case isRefusal && refusal.Reason == native.ReasonAtCapacity:
 		return media.SessionTranscoderFailed

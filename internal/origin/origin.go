@@ -158,7 +158,7 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 	if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote && !encoder.IsForwarded {
 		s.metrics.forwardedCount.Inc()
 		defer s.metrics.forwardedCount.Dec()
-		return encoder.Forward(s.drainContext, remote.Node.PeerAddress, s.config.PeerDialer)
+		return encoder.Forward(s.drainContext, native.Peer{Address: remote.Node.PeerAddress, IsDistant: remote.Node.Region != s.config.Self.Region}, s.config.PeerDialer)
 	}
 	switch {
 	case errors.Is(err, partlog.ErrAtCapacity):

@@ -53,14 +53,15 @@ function selectNotice({ state, errorReason, errorMessage }: Status): string {
   return state === "connecting" && errorMessage ? `Not live yet, and still trying (${errorMessage}).` : "";
 }
 
-function selectWarning({ state, isLate, isUnconfirmed, canDeliver }: Status): string {
+function selectWarning({ state, isLate, isUnconfirmed, isStandby, canDeliver }: Status): string {
   const hasCamera = !camera.isInterrupted("video");
   return [
     isActive(state) && !hasCamera && "Your camera has stopped, so viewers get no new picture.",
     isActive(state) && camera.isInterrupted("audio") && "Your microphone has stopped, so viewers get no sound.",
     isUnconfirmed && "The service does not confirm your show. Viewers may not see you, so hold your next deal.",
     canDeliver === false && "The service cannot deliver your show. Viewers cannot see you, so hold your next deal.",
-    hasCamera && state === "reconnecting" && !isUnconfirmed && "No connection. Viewers cannot see you, so hold your next deal.",
+    isStandby && "Viewers see your backup stream. This camera takes over if that stops.",
+    hasCamera && state === "reconnecting" && !isUnconfirmed && !isStandby && "No connection. Viewers cannot see you, so hold your next deal.",
     hasCamera && isLate && "Your connection is slow, and viewers see you late. Move to a better signal before the next deal.",
     isActive(state) && camera.isMuted && "Viewers cannot hear you.",
   ].filter(Boolean).join("\n");
@@ -69,7 +70,7 @@ function selectWarning({ state, isLate, isUnconfirmed, canDeliver }: Status): st
 function renderPage(publisher: Publisher): void {
   const status = publisher.getStatus();
   saveState({ ...interruptedBroadcastID ? savedState : { camera: camera.selection, broadcastID: status.broadcastID }, isMuted: camera.isMuted });
-  setText("state", status.isUnconfirmed ? "Unconfirmed" : stateLabels[status.state]);
+  setText("state", status.isStandby ? "Standby" : status.isUnconfirmed ? "Unconfirmed" : stateLabels[status.state]);
   getElement("state").dataset.state = status.state;
   showText("viewers", status.viewerCount === undefined ? "" : formatCount(status.viewerCount, "viewer"));
   showText("warning", selectWarning(status));

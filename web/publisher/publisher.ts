@@ -1,3 +1,4 @@
+import { findEndpoint } from "./regions.js";
 import { addParameters, type Continuation, Session } from "./session.js";
 import { Refusal, type State, type Status } from "./status.js";
 
@@ -10,6 +11,8 @@ export interface PublisherOptions {
 /** What a router tells a host. */
 interface Directory {
   whip_urls: string[];
+  /** The region of each of whip_urls, if the cluster has regions. */
+  regions?: Record<string, string>;
   viewer_count?: number;
   can_deliver?: boolean;
 }
@@ -27,6 +30,8 @@ const handoverTimeoutMs = 15_000;
 const firstCommitTimeoutMs = 4000;
 /** A node answers a request for an end within 5 s. The total is the default idle timeout, which ends the broadcast anyway. */
 const endTimeoutMs = { attempt: 7000, total: 180_000 };
+/** A region that is cut off, or a node that has failed an offer, is avoided for this long. */
+const avoidanceMs = { region: 30_000, endpoint: 5000 };
 /** Of the 3 s in which a deal must reach a viewer, the cluster and the player need half. */
 const maxDelaySeconds = 1.5;
 
@@ -44,6 +49,10 @@ export class Publisher extends EventTarget {
   #state: State = "idle";
   #error?: Error;
   #isUnconfirmed = false;
+  /** The region of the newest session, or "". */
+  #region = "";
+  /** The last time at which each region, or each endpoint, failed this host although it answered. */
+  #failureTimes = new Map<string, number>();
   /** The last time at which the state was confirmed as live. */
   #liveTime = -Infinity;
   /** Keeps an automatic reconnection from reopening a show that has been ended meanwhile, and from joining the next one. */
@@ -126,6 +135,7 @@ export class Publisher extends EventTarget {
     return {
       state: this.#state,
       isUnconfirmed: this.#state === "reconnecting" && this.#isUnconfirmed,
+      isStandby: this.#state === "reconnecting" && Boolean(this.#session?.report?.standby && this.#session.isReportCurrent),
       broadcastID: this.#isPublishing() ? this.#continuation.broadcast_id : undefined,
       delaySeconds,
       isLate: session?.isReportOverdue || (delaySeconds ?? 0) > maxDelaySeconds,
@@ -210,6 +220,7 @@ export class Publisher extends EventTarget {
     const refusal = session?.report?.refusal ? new Refusal(session.report.refusal) : undefined;
     if (refusal && this.#isFinal(refusal)) throw refusal;
     this.#error ??= refusal;
+    if (refusal?.reason === "isolated") this.#failureTimes.set(this.#region, performance.now());
     if (refusal?.reason === "timed_out") this.#continuation = {};
     const broadcastID = session?.report?.broadcast_id;
     if (broadcastID) [this.#continuation, this.#isResuming] = [{ broadcast_id: broadcastID }, false];
@@ -229,9 +240,10 @@ export class Publisher extends EventTarget {
     const roundCount = failureCount / Math.max(this.#directory.whip_urls.length, 1);
     if (roundCount > 0 && Number.isInteger(roundCount)) await sleep(reportIntervalMs * (0.5 + Math.random()));
     if (this.#directory.whip_urls.length === 0) await this.#updateDirectory();
+    const endpointURL = this.#directory.regions ? await this.#findEndpointInAnyRegion() : undefined;
     if (await this.#checkSession(signal)) return;
 
-    const successor = this.#successor = new Session(this.#selectEndpoint(failureCount, this.#session), this.#streamKey);
+    const successor = this.#successor = new Session(endpointURL ?? this.#selectEndpoint(failureCount, this.#session), this.#streamKey);
     const attempt = new AbortController();
     const timeoutMs = Math.min(attemptTimeoutMs.first * 2 ** Math.floor(roundCount), attemptTimeoutMs.max);
     setTimeout(() => attempt.abort(new Error(`no connection to ${successor.endpointURL} within ${timeoutMs} ms`)), timeoutMs);
@@ -247,6 +259,10 @@ export class Publisher extends EventTarget {
       }
       signal.throwIfAborted();
       [unused, this.#session] = [this.#session, successor];
+      this.#region = this.#listEndpoints().find(({ url }) => url === successor.endpointURL)?.region ?? "";
+    } catch (error) {
+      this.#failureTimes.set(successor.endpointURL, performance.now());
+      throw error;
     } finally {
       attempt.abort();
       unused?.close();
@@ -255,14 +271,34 @@ export class Publisher extends EventTarget {
     }
   }
 
-  /** Takes the nodes in the router's order, with that of lastSession last. */
-  #selectEndpoint(failureCount: number, lastSession?: Session): string {
+  /** Returns the nodes in the router's order, with that of lastSession last. */
+  #listEndpoints(lastSession?: Session): { url: string; region: string }[] {
     const getRank = (url: string) => Number(url === lastSession?.endpointURL);
-    const urls = [...this.#directory.whip_urls].sort((first, second) => getRank(first) - getRank(second));
-    if (urls.length === 0) throw new Error("the cluster has no ingest node");
-    const url = urls[failureCount % urls.length];
-    // A router behind a proxy that ends TLS cannot tell that the page uses it.
-    return this.#directoryURL.startsWith("https:") ? url.replace(/^http:/, "https:") : url;
+    return this.#directory.whip_urls.map((url) => ({
+      // A router behind a proxy that ends TLS cannot tell that the page uses it.
+      url: this.#directoryURL.startsWith("https:") ? url.replace(/^http:/, "https:") : url,
+      region: this.#directory.regions?.[url] ?? "",
+    })).sort((first, second) => getRank(first.url) - getRank(second.url));
+  }
+
+  #selectEndpoint(failureCount: number, lastSession?: Session): string {
+    const endpoints = this.#listEndpoints(lastSession);
+    if (endpoints.length === 0) throw new Error("the cluster has no ingest node");
+    return endpoints[failureCount % endpoints.length].url;
+  }
+
+  /** Stays in the region of the last session while any of its nodes accepts hosts. Returns undefined if no node is left to ask. */
+  async #findEndpointInAnyRegion(): Promise<string | undefined> {
+    const isAvoided = (name: string, durationMs: number) => performance.now() - (this.#failureTimes.get(name) ?? -Infinity) < durationMs;
+    const endpoints = this.#listEndpoints(this.#session)
+      .filter(({ url, region }) => !isAvoided(url, avoidanceMs.endpoint) && !isAvoided(region, avoidanceMs.region));
+    if (endpoints.length === 0) return;
+    const homeRegion = this.#region || endpoints[0].region;
+    const listURLs = (name: string) => endpoints.filter(({ region }) => region === name).map(({ url }) => url);
+    const otherRegions = [...new Set(endpoints.map(({ region }) => region))].filter((region) => region !== homeRegion);
+    return findEndpoint(listURLs(homeRegion), otherRegions.map(listURLs)).catch(() => {
+      throw new Error("no ingest node answers");
+    });
   }
 
   async #updateDirectory(): Promise<void> {

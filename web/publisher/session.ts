@@ -9,6 +9,8 @@ export interface SessionReport {
   delay_seconds: number;
   /** The node asks the host to move to another one. */
   draining: boolean;
+  /** The channel's other encoder is on the air. */
+  standby?: boolean;
   audience_token: string;
   /** The reason for which the session has ended. */
   refusal?: string;

@@ -16,6 +16,8 @@ export interface Status {
   state: State;
   /** The state is `reconnecting` only for lack of a recent report, so viewers may or may not see the host. */
   isUnconfirmed: boolean;
+  /** The state is `reconnecting` because the show's backup stream is on the air. This stream takes over if that fails. */
+  isStandby: boolean;
   /** Names the broadcast for a later `start`, from its first commit until the publisher stops. */
   broadcastID?: string;
   /** The age of the newest picture that has reached the cluster. */

@@ -3,6 +3,7 @@ import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 
 import { Publisher } from "../publisher/publisher.js";
+import { findEndpoint } from "../publisher/regions.js";
 import { type Continuation, Session, type SessionReport } from "../publisher/session.js";
 
 class FakeStream {
@@ -118,3 +119,28 @@ test("a start that names a broadcast opens no other one after its idle timeout",
   await advanceTime(5000);
   assert.deepEqual([publisher.state, cluster.offers], ["ended", [{}, { broadcast_id: "broadcast1" }]]);
 });
+
+/** Returns the result of findEndpoint for nodes that answer after the given delays, and the time that it took. */
+async function runSearch(context: TestContext, delaysMs: Record<string, number>): Promise<[string, number]> {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  context.mock.method(globalThis, "fetch", (url: string) => new Promise((resolve) => {
+    if (url in delaysMs) setTimeout(() => resolve({ ok: delaysMs[url] > 0 }), delaysMs[url]);
+  }));
+  let [result, timeMs] = ["", 0];
+  void findEndpoint(["home-1", "home-2"], [["far"], ["near"]]).then((url) => { result = url; });
+  for (; !result && timeMs < 2000; timeMs += 10) {
+    context.mock.timers.tick(10);
+    await setImmediate();
+  }
+  return [result, timeMs];
+}
+
+for (const [name, delaysMs, expected] of [
+  ["a silent node is replaced within its region", { "home-2": 100, near: 50, far: 60 }, ["home-2", 150]],
+  ["the router's first node is preferred", { "home-1": 120, "home-2": 100 }, ["home-1", 120]],
+  ["a slow uplink keeps the host in its region", { "home-1": 900, near: 1000, far: 1200 }, ["home-1", 900]],
+  ["a silent region is left for the nearest", { near: 300, far: 350 }, ["near", 400]],
+  ["a region whose nodes refuse hosts is left at once", { "home-1": 0, "home-2": 0, near: 300, far: 350 }, ["near", 300]],
+] as const) {
+  test(name, async (context) => assert.deepEqual(await runSearch(context, delaysMs), expected));
+}

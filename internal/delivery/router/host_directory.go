@@ -35,6 +35,8 @@ type HostDirectory struct {
 
 type hostDirectoryBody struct {
 	WHIPURLs []string `json:"whip_urls"`
+	// Regions has the region of each of WHIPURLs, if the cluster has regions.
+	Regions map[string]string `json:"regions,omitempty"`
 	*hostAudience
 }
 
@@ -57,33 +59,42 @@ func (d HostDirectory) WrapPage(page httpserver.Endpoint) httpserver.Endpoint {
 			respond(frontend.NewError(http.StatusNotFound, "unknown_channel: "+err.Error()))
 			return
 		}
-		query, _ := url.ParseQuery(request.Query)  // A malformed parameter is absent.
-		body, _ := json.Marshal(hostDirectoryBody{ // Its fields always encode.
-			WHIPURLs:     d.listWHIPURLs(channel, isClientOnTLS(request, d.IsBehindTLSProxy)),
-			hostAudience: d.describeAudience(channel, query.Get("audience_token")),
-		})
+		query, _ := url.ParseQuery(request.Query) // A malformed parameter is absent.
+		directory := d.listEndpoints(channel, isClientOnTLS(request, d.IsBehindTLSProxy))
+		directory.hostAudience = d.describeAudience(channel, query.Get("audience_token"))
+		body, _ := json.Marshal(directory) // Its fields always encode.
 		respond(hostDirectoryHead.NewResponse(body))
 	}
 }
 
-// listWHIPURLs returns the channel's rendezvous order, which spreads hosts, with this region first and the nodes that seem dead last.
-func (d HostDirectory) listWHIPURLs(channel string, isTLS bool) []string {
-	const maxURLCount = 8
+// listEndpoints returns the channel's rendezvous order, which spreads hosts, with this region first and the nodes that seem dead last.
+func (d HostDirectory) listEndpoints(channel string, isTLS bool) hostDirectoryBody {
+	const maxOwnURLCount, maxDistantURLCount = 8, 4
 	endpoint := url.URL{Scheme: "http", Path: "/whip", RawQuery: url.Values{"channel": {channel}}.Encode()}
 	if isTLS {
 		endpoint.Scheme = "https"
 	}
-	reporting, silent := []string{}, []string{}
+	var reporting, silent []topology.Node
 	for _, node := range topology.PreferRegion(d.Region, topology.RankNodes(channel, d.Directory.ListNodes(topology.RoleIngest))) {
-		switch endpoint.Host = node.IngestAddress; {
+		switch {
 		case node.IsDraining:
 		case d.FindIngestReport(node.Name) != nil:
-			reporting = append(reporting, endpoint.String())
+			reporting = append(reporting, node)
 		default:
-			silent = append(silent, endpoint.String())
+			silent = append(silent, node)
 		}
 	}
-	return append(reporting, silent...)[:min(len(reporting)+len(silent), maxURLCount)]
+	body, counts := hostDirectoryBody{WHIPURLs: []string{}, Regions: map[string]string{}}, map[string]int{}
+	for _, node := range append(reporting, silent...) {
+		if counts[node.Region]++; counts[node.Region] > maxOwnURLCount || node.Region != d.Region && counts[node.Region] > maxDistantURLCount {
+			continue
+		}
+		endpoint.Host = node.IngestAddress
+		if body.WHIPURLs = append(body.WHIPURLs, endpoint.String()); node.Region != "" {
+			body.Regions[endpoint.String()] = node.Region
+		}
+	}
+	return body
 }
 
 // describeAudience returns nil unless an ingest node has given audienceToken to the channel's host. A router cannot check a

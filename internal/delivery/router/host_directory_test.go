@@ -36,7 +36,7 @@ func TestHostDirectory(t *testing.T) {
 		},
 	}}
 	for _, channel := range []string{"shop", "other", "third"} {
-		assert.Equal(t, []string{"https://b:1935/whip?channel=" + channel, "https://c:1935/whip?channel=" + channel}, directory.listWHIPURLs(channel, true))
+		assert.Equal(t, []string{"https://b:1935/whip?channel=" + channel, "https://c:1935/whip?channel=" + channel}, directory.listEndpoints(channel, true).WHIPURLs)
 	}
 	assert.Equal(t, &hostAudience{ViewerCount: 7, CanDeliver: true}, directory.describeAudience("shop", "token"))
 	assert.Nil(t, directory.describeAudience("shop", ""))

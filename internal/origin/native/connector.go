@@ -37,6 +37,9 @@ type connector struct {
 	attempt uint64
 	retry   retryPolicy
 	silent  silentOrigins
+	regions regionTiers
+	// search is nil unless the connector is looking for another region.
+	search *regionSearch
 	// hasConnected reports that the newest attempt opened a connection. undelayedCount counts the attempts since the last backoff.
 	hasConnected   bool
 	undelayedCount int
@@ -61,11 +64,14 @@ func (c *connector) run(ctx context.Context) error {
 	c.forwardedDurations = backoff.ExponentialBackOff{InitialInterval: minForwardedDuration, MaxInterval: time.Minute, Multiplier: 2}
 	c.silent.probe, c.startTime = c.probeAddress, time.Now()
 	defer c.silent.clear()
+	defer c.stopSearch()
+	defer func() { c.regions.takeSocket("") }()
 	var address string
 	for {
 		address = c.selectAddress(ctx, address)
 		err := c.runConnection(ctx, address)
 		reason := GetRefusal(err).Reason
+		c.regions.recordFailure(err)
 		if reason != ReasonBusy {
 			c.busySince = time.Time{}
 		} else if c.busySince.IsZero() {
@@ -84,6 +90,8 @@ func (c *connector) run(ctx context.Context) error {
 			}
 			c.nextAddress.Store(new(address))
 			continue
+		case c.isRegionIsolated() && c.config.ListOrigins != nil: // Only the adapter's host can move.
+			return ErrRegionIsolated
 		case reason == ReasonUnavailable, reason == ReasonIsolated:
 		case reason == ReasonSuspended:
 			// The writer holds the next hello. The delay spreads the handshakes of all the channels that it has suspended.
@@ -104,17 +112,20 @@ func (c *connector) run(ctx context.Context) error {
 			c.config.Logger.Info("ingest connection failed", "address", address, "attempt", c.attempt,
 				"timeout", c.retry.timeout, "announced_timeout", c.retry.announcedTimeout, "error", err)
 		}
+		c.updateSearch(ctx, err)
 		// The backoff relieves origins that answer. One that is down must not postpone the attempt at the next.
 		delay := c.retry.recordFailure()
 		if c.undelayedCount++; c.hasConnected || c.undelayedCount >= len(c.listAddresses()) {
 			c.undelayedCount = 0
-			wait.Sleep(ctx, delay)
+			wait.Sleep(c.getSearchContext(ctx), delay)
 		}
 	}
 }
 
 func (c *connector) listAddresses() (addresses []string) {
-	if c.config.ListOrigins == nil {
+	if len(c.regions.tiers) > 0 {
+		return c.regions.tiers[0].Addresses
+	} else if c.config.ListOrigins == nil {
 		return c.config.Addresses
 	}
 	for _, origin := range c.config.ListOrigins() {
@@ -131,7 +142,7 @@ func SelectWriterAddress(origin topology.Node) string {
 // findDirectAddress returns the address at which this Publisher reaches the origin with the given ingest address.
 func (c *connector) findDirectAddress(ingestAddress string) (address string, isFound bool) {
 	if c.config.ListOrigins == nil {
-		return ingestAddress, slices.Contains(c.config.Addresses, ingestAddress)
+		return ingestAddress, slices.Contains(c.listAddresses(), ingestAddress)
 	}
 	for _, origin := range c.config.ListOrigins() {
 		if SelectWriterAddress(origin) == ingestAddress {
@@ -143,11 +154,15 @@ func (c *connector) findDirectAddress(ingestAddress string) (address string, isF
 
 // selectAddress returns the first address after the previous one that is not silent. It waits while there is none.
 func (c *connector) selectAddress(ctx context.Context, previous string) string {
-	if address := c.nextAddress.Swap(nil); address != nil {
-		return *address
-	}
-	for addresses := c.listAddresses(); len(addresses) > 0 && ctx.Err() == nil; addresses = c.listAddresses() {
-		c.retry.recordProbeDuration(c.silent.takeAnswers(ctx, addresses))
+	for ctx.Err() == nil {
+		c.moveIfRegionFound()
+		addresses := c.listAddresses()
+		if address := c.nextAddress.Swap(nil); address != nil {
+			return *address
+		} else if len(addresses) == 0 {
+			break
+		}
+		c.retry.recordProbeDuration(c.silent.takeAnswers(c.getSearchContext(ctx), addresses))
 		for offset := range addresses {
 			if address := addresses[(slices.Index(addresses, previous)+1+offset)%len(addresses)]; !c.silent.contains(address) {
 				return address
@@ -161,17 +176,24 @@ func (c *connector) runConnection(ctx context.Context, address string) error {
 	sessionContext := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	keepAttempt := context.AfterFunc(c.getSearchContext(ctx), cancel)
+	defer keepAttempt()
 	conn, err := c.connect(ctx, address)
 	if c.hasConnected = err == nil; c.hasConnected {
 		defer conn.Close()
 		context.AfterFunc(ctx, conn.Close)
 		var acceptance Acceptance
-		if acceptance, err = c.sendHello(conn); err == nil {
+		recordAnswer := func() {
+			keepAttempt()
+			c.stopSearch()
+			c.regions.resetFailures()
+		}
+		if acceptance, err = c.sendHello(conn, recordAnswer); err == nil {
 			return c.runAcceptedConnection(ctx, conn, address, acceptance)
 		}
 	}
 	if isTimeout(err) {
-		c.silent.add(sessionContext, address, c.retry.timeout)
+		c.silent.add(sessionContext, address, c.retry.timeout+c.retry.roundTrip)
 	}
 	return err
 }
@@ -228,17 +250,25 @@ func (c *connector) dialSocket(ctx context.Context, address string) (net.Conn, e
 	return wire.DialTCP(ctx, address)
 }
 
-func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, error) {
-	dialContext, cancel := context.WithTimeout(ctx, c.retry.getTimeout())
-	defer cancel()
+func (c *connector) connect(ctx context.Context, address string) (conn *wire.Conn, err error) {
 	options := encoderOptions
-	options.SilenceTimeout = c.retry.getTimeout()
 	if c.config.ListOrigins != nil {
-		return c.config.PeerDialer.Dial(dialContext, address, adapterService, options)
+		isDistant := slices.ContainsFunc(c.config.ListOrigins(), func(origin topology.Node) bool {
+			return origin.PeerAddress == address && origin.Region != c.config.Region
+		})
+		c.retry.roundTrip = 0
+		options.SilenceTimeout = c.retry.getTimeout()
+		conn, c.retry.roundTrip, err = Peer{address, isDistant}.dial(ctx, c.config.PeerDialer, adapterService, options)
+		return conn, err
 	}
-	socket, err := c.dialPublicPort(dialContext, address, c.retry.timeout)
-	if err != nil {
-		return nil, err
+	options.SilenceTimeout = c.retry.getTimeout()
+	socket := c.regions.takeSocket(address)
+	if socket == nil {
+		dialContext, cancel := context.WithTimeout(ctx, options.SilenceTimeout)
+		defer cancel()
+		if socket, err = c.dialPublicPort(dialContext, address, c.retry.timeout+c.retry.roundTrip); err != nil {
+			return nil, err
+		}
 	}
 	_ = socket.SetDeadline(time.Time{})
 	return wire.NewConn(socket, options), nil
@@ -307,7 +337,8 @@ func describeHandshakeError(address string, err error) error {
 	return err
 }
 
-func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
+// sendHello calls recordAnswer when the writer accepts the session, or has it stand by.
+func (c *connector) sendHello(conn *wire.Conn, recordAnswer func()) (Acceptance, error) {
 	c.attempt++
 	c.retry.announcedTimeout = 0
 	config := c.config
@@ -315,7 +346,8 @@ func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 		Channel: config.Channel, StreamKey: config.StreamKey, SessionID: config.SessionID, Attempt: c.attempt,
 		Format: config.Format, Identity: c.publisher.GetIdentity(), IsEndRequest: config.isEndRequest,
 		HasDates: config.HasDates, silenceTimeout: c.retry.timeout, acceptsNotices: true, awaitsAcknowledgements: true,
-		IsBackup: config.IsBackup, CanStandBy: true,
+		IsBackup: config.IsBackup, CanStandBy: true, HostRegion: config.Region,
+		RequestsRegions: config.ListOrigins == nil && time.Since(c.regions.listTime) > regionListLifetime,
 	}
 	if !config.OpenTime.IsZero() {
 		hello.ConnectionAge = time.Since(config.OpenTime)
@@ -325,11 +357,14 @@ func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 	timer := time.AfterFunc(acceptanceTimeout, conn.Close)
 	defer timer.Stop()
 	message, err := conn.Receive()
-	for ; err == nil && message.Type == typeNotice; message, err = conn.Receive() {
-		if err := c.handleNotice(conn, message.Body); err != nil {
+	for ; err == nil && (message.Type == typeNotice || message.Type == typeRegions); message, err = conn.Receive() {
+		if err := c.handleMessage(conn, message); err != nil {
 			return Acceptance{}, err
 		}
 		timer.Reset(acceptanceTimeout + c.retry.announcedTimeout)
+	}
+	if err == nil && (message.Type == typeStandby || message.Type == typeAcceptance) {
+		recordAnswer()
 	}
 	if err == nil && message.Type == typeStandby && timer.Stop() {
 		message, err = c.standBy(conn, message.Body)
@@ -361,6 +396,8 @@ func (c *connector) handleMessage(conn *wire.Conn, message wire.Message) error {
 		return err
 	case typeNotice:
 		return c.handleNotice(conn, message.Body)
+	case typeRegions:
+		return c.handleRegions(message.Body)
 	case typeAudience:
 		return c.handleAudience(message.Body)
 	case typeRefusal:

@@ -149,22 +149,23 @@ func (c *EncoderConn) sendLastMessage(messageType wire.MessageType, body []byte)
 	time.AfterFunc(lingerTimeout, c.conn.Close)
 }
 
-// Forward passes the connection's messages to and from the writer at peerAddress, until either end fails.
-func (c *EncoderConn) Forward(ctx context.Context, peerAddress string, dialer wire.Dialer) error {
-	return c.copyMessages(ctx, peerAddress, forwardService, dialer)
+// Forward passes the connection's messages to and from the writer, until either end fails.
+func (c *EncoderConn) Forward(ctx context.Context, writer Peer, dialer wire.Dialer) error {
+	return c.copyMessages(ctx, writer, forwardService, dialer)
 }
 
 // Proxy is Forward to an origin that need not be the writer, and may forward the connection once more.
-func (c *EncoderConn) Proxy(ctx context.Context, peerAddress string, dialer wire.Dialer) error {
-	return c.copyMessages(ctx, peerAddress, adapterService, dialer)
+func (c *EncoderConn) Proxy(ctx context.Context, origin Peer, dialer wire.Dialer) error {
+	return c.copyMessages(ctx, origin, adapterService, dialer)
 }
 
-func (c *EncoderConn) copyMessages(ctx context.Context, peerAddress, service string, dialer wire.Dialer) error {
+func (c *EncoderConn) copyMessages(ctx context.Context, peer Peer, service string, dialer wire.Dialer) error {
 	options := encoderOptions
 	options.SilenceTimeout = c.getWriterTimeout()
-	dialContext, cancel := context.WithTimeout(ctx, options.SilenceTimeout)
-	defer cancel()
-	writer, err := dialer.Dial(dialContext, peerAddress, service, options)
+	if peer.IsDistant {
+		c.restartAcceptanceTimeout()
+	}
+	writer, roundTrip, err := peer.dial(ctx, dialer, service, options)
 	if err != nil {
 		return fmt.Errorf("forward to the writer: %w", err)
 	}
@@ -180,7 +181,7 @@ func (c *EncoderConn) copyMessages(ctx context.Context, peerAddress, service str
 	_ = writer.ReceiveAll(func(message wire.Message) error {
 		switch message.Type {
 		case typeNotice:
-			return c.forwardNotice(writer, message.Body)
+			return c.forwardNotice(writer, roundTrip, message.Body)
 		case typeAcknowledgement:
 			acknowledgement, err := unmarshalAcknowledgement(message.Body)
 			if err != nil {

@@ -90,6 +90,15 @@ func (c *EncoderConn) sendNotice(isPostponed bool) {
 	}
 }
 
+// restartAcceptanceTimeout repeats the newest notice, so that the encoder waits for the handshakes with another region.
+func (c *EncoderConn) restartAcceptanceTimeout() {
+	c.notices.mutex.Lock()
+	defer c.notices.mutex.Unlock()
+	if c.Hello.acceptsNotices {
+		_ = c.conn.Send(typeNotice, notice{silenceTimeout: c.notices.sentTimeout}.marshal()) // Receive returns the failure.
+	}
+}
+
 // endPostponement precedes the acceptance.
 func (c *EncoderConn) endPostponement() {
 	c.notices.mutex.Lock()
@@ -106,7 +115,7 @@ func (c *EncoderConn) getWriterTimeout() time.Duration {
 }
 
 // forwardNotice applies a notice to the forwarder's connection to the writer, and passes it on.
-func (c *EncoderConn) forwardNotice(writer *wire.Conn, body []byte) error {
+func (c *EncoderConn) forwardNotice(writer *wire.Conn, roundTrip time.Duration, body []byte) error {
 	received, err := unmarshalNotice(body)
 	if err != nil {
 		return err
@@ -115,7 +124,7 @@ func (c *EncoderConn) forwardNotice(writer *wire.Conn, body []byte) error {
 	c.notices.writerTimeout, c.notices.isPostponed = received.silenceTimeout, false
 	c.sendNotice(received.isPostponed)
 	c.notices.mutex.Unlock()
-	writer.SetSilenceTimeout(c.getWriterTimeout())
+	writer.SetSilenceTimeout(c.getWriterTimeout() + roundTrip)
 	return nil
 }
 

@@ -64,7 +64,7 @@ func startOrigin(t *testing.T, options ...func(*fakeOrigin, *ingest.Server)) *fa
 
 func (o *fakeOrigin) ServeEncoder(ctx context.Context, conn *native.EncoderConn) error {
 	if o.writer != nil {
-		return conn.Forward(ctx, o.writer.peerAddress, memnet.NewDialer(o.writer.tlsConfig))
+		return conn.Forward(ctx, native.Peer{Address: o.writer.peerAddress}, memnet.NewDialer(o.writer.tlsConfig))
 	}
 	select {
 	case o.encoders <- conn:

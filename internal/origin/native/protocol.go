@@ -39,6 +39,8 @@ const (
 	// typeStandby precedes the acceptance of a session that waits for another encoder's failure. That session sends typeOffer meanwhile.
 	typeStandby
 	typeOffer
+	// typeRegions answers Hello.RequestsRegions, and precedes every other answer.
+	typeRegions
 )
 
 const (
@@ -84,6 +86,10 @@ type Hello struct {
 	IsBackup bool
 	// CanStandBy reports that the encoder knows typeStandby and ReasonIsolated.
 	CanStandBy bool
+	// RequestsRegions asks the node at the public port for typeRegions.
+	RequestsRegions bool
+	// HostRegion is that of the node to which the host has connected. That node sets it.
+	HostRegion string
 
 	// forwardingDelay is the longest time that the hello can have spent at its forwarders.
 	forwardingDelay time.Duration
@@ -177,6 +183,8 @@ func (h *Hello) visitExtension(f *codec.Fields) {
 	h.visitTranscoding(f, 5)
 	f.Bool(6, &h.IsBackup)
 	f.Bool(7, &h.CanStandBy)
+	f.Bool(8, &h.RequestsRegions)
+	codec.Text(f, 9, &h.HostRegion)
 }
 
 func unmarshalHello(body []byte) (Hello, error) {

@@ -26,7 +26,8 @@ type PublisherConfig struct {
 	Channel   string
 	StreamKey string
 	Format    media.Format
-	// Addresses lists the ingest addresses of origins. They are tried in turn, starting with the first.
+	// Addresses lists the ingest addresses of origins. They are tried in turn, starting with the first. In a cluster of several
+	// regions, the Publisher keeps to those of the first region that answers, and learns of others for when that fails.
 	Addresses []string
 	// TLSConfig enables TLS. An empty ServerName means the host of each address.
 	TLSConfig *tls.Config
@@ -48,6 +49,8 @@ type PublisherConfig struct {
 	// ListOrigins and PeerDialer are set by the adapters, which reach origins through the peer service instead of Addresses.
 	ListOrigins func() []topology.Node
 	PeerDialer  wire.Dialer
+	// Region is the adapter's.
+	Region string
 	// HasDates is set by the adapters too. See Hello.HasDates.
 	HasDates bool
 	// OnAudience, unless it is nil, receives the demand for the tracks of a transcoded Format. It must not block.

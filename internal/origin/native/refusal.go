@@ -32,6 +32,9 @@ const (
 	ReasonIsolated Reason = "isolated"
 )
 
+// ErrRegionIsolated ends an adapter's session once several origins have answered with ReasonIsolated.
+var ErrRegionIsolated = NewRefusal(ReasonIsolated, "the node's region is cut off from the others")
+
 // Refusal is the error with which an origin refuses or stops a session.
 type Refusal struct {
 	Reason  Reason

@@ -26,6 +26,8 @@ type retryPolicy struct {
 	timeout, smoothedSilence, silenceVariation time.Duration
 	// announcedTimeout is the least timeout that the last origin has asked for, because it lacks CPU time.
 	announcedTimeout time.Duration
+	// roundTrip is that to the origin, if it is in another region than the one in which the session started.
+	roundTrip time.Duration
 	// longestSilence is that of the sample in progress.
 	longestSilence time.Duration
 	recentSamples  [recentSampleCount]time.Duration
@@ -49,7 +51,9 @@ func newRetryPolicy() retryPolicy {
 	}
 }
 
-func (r *retryPolicy) getTimeout() time.Duration { return max(r.timeout, r.announcedTimeout) }
+func (r *retryPolicy) getTimeout() time.Duration {
+	return max(r.timeout, r.announcedTimeout) + r.roundTrip
+}
 
 // recordAcknowledgement records the longest time without a byte from the writer since its previous acknowledgement.
 func (r *retryPolicy) recordAcknowledgement(silence time.Duration) {

@@ -155,6 +155,8 @@ func (c *connector) standBy(conn *wire.Conn, body []byte) (message wire.Message,
 // waitForBroadcast delays the next attempt of a backup whose show has not started. It returns an error if the session must end.
 func (c *connector) waitForBroadcast(ctx context.Context) error {
 	c.retry.resetFailures()
+	c.regions.resetFailures()
+	c.stopSearch()
 	if c.publisher.isFinishing() {
 		return ErrClosed
 	} else if time.Since(cmp.Or(c.config.OpenTime, c.startTime)) > MaxBroadcastWait {
