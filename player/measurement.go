@@ -9,6 +9,8 @@ import (
 // arrivals describes the media that arrived last.
 type arrivals struct {
 	lastByteTime, lastCompletionTime time.Duration
+	// edgeWaitEnd is the last time at which the link was known to be idle because the edge had not sent the awaited part.
+	edgeWaitEnd time.Duration
 	// followsOutage reports that the response in progress was interrupted for longer than the deadline.
 	followsOutage bool
 	// recentThroughput is that of the last part alone. recentLinkRate leaves out the wait for its first byte, which
@@ -65,7 +67,31 @@ func (s *session) addSample(sample *estimator.Sample) {
 const upstreamWaitFactor = 4
 
 func (s *session) predictDueTime(transfer *entry) time.Duration {
-	return max(s.clock.earliestArrival(&transfer.Part)+s.sendClock.serverDelay, transfer.requestTime+s.roundTrip.minimum)
+	return max(s.clock.earliestArrival(&transfer.Part)+s.sendClock.serverDelay, transfer.requestTime+s.roundTrip.minimum, s.arrivals.edgeWaitEnd)
+}
+
+const (
+	// maxAnswerTime is the time in which an edge answers a blocking request.
+	maxAnswerTime = 600 * time.Millisecond
+	// minMediaPause exceeds the time between two parts.
+	minMediaPause = 300 * time.Millisecond
+	// maxEdgeWait leaves the time for a segment on a higher rung, and for its refetch, before the deadline.
+	maxEdgeWait = 1500 * time.Millisecond
+)
+
+// recordEdgeAnswer follows an answer of the active edge, which would have arrived at idleArrivalTime on an idle link. A
+// timely answer after a pause of the media shows that the link works, and that the edge or its source is late. A lower rung
+// would not arrive sooner, and all of the edge's viewers would refetch their segment at once (journal/peak-bitrate.md).
+func (s *session) recordEdgeAnswer(now, idleArrivalTime, requestTime time.Duration) {
+	if now-requestTime <= maxAnswerTime+s.roundTrip.minimum && idleArrivalTime-s.arrivals.lastByteTime > minMediaPause {
+		s.arrivals.edgeWaitEnd = idleArrivalTime
+	}
+}
+
+// measureServerDelay returns the share of the lag of part, and of the outstanding ones, that is not due to the link.
+func (s *session) measureServerDelay(now time.Duration, part *Part) time.Duration {
+	oldestArrival := min(now-s.measureOldestLag(now), s.clock.earliestArrival(part))
+	return max(s.sendClock.peakServerDelay, min(s.arrivals.edgeWaitEnd-oldestArrival, maxEdgeWait))
 }
 
 func (s *session) measureUpstreamWait(now time.Duration, transfer *entry) time.Duration {

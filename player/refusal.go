@@ -59,7 +59,7 @@ func (s *session) handleRefusal(now time.Duration, request RequestID, response r
 		if response.reason == "rung-shed" && refused.rung > 0 {
 			s.handleShedRung(now, slot, refused.rung)
 		} else {
-			s.handlePlaylistRefusal(now, slot, response)
+			s.handlePlaylistRefusal(now, slot, refused.requestTime, response)
 		}
 	} else if index := s.findEntry(request); index >= 0 {
 		if s.isOnCDN(s.findActive()) {
@@ -73,10 +73,11 @@ func (s *session) handleRefusal(now time.Duration, request RequestID, response r
 	s.finishEvent(now)
 }
 
-func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, response refusal) {
+func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, requestTime time.Duration, response refusal) {
 	s.refusalStatus = response.status
 	s.recordContact(now, slot)
 	if response.status == statusUnavailable && slot.id == s.failover.active {
+		s.recordEdgeAnswer(now, now, requestTime)
 		retryDelay := response.getRetryDelay()
 		if s.failover.isSourceLate = response.reason == "not-ready"; response.reason == "overloaded" {
 			s.failover.overloadCount++

@@ -54,6 +54,24 @@ func TestTakeoverCausesNoConnection(t *testing.T) {
 	assert.Zero(t, s.connectCount)
 }
 
+func TestTakeoverCostsNoBitrate(t *testing.T) {
+	for pause := 800 * time.Millisecond; pause <= 1200*time.Millisecond; pause += 200 * time.Millisecond {
+		for phase := time.Duration(0); phase < time.Second; phase += 200 * time.Millisecond {
+			s := newSession(t, "")
+			s.runFor(20*time.Second + phase)
+			rung := s.requests[len(s.requests)-1].Rung
+			assert.Positive(t, rung)
+			s.requests = nil
+			s.setFault(primary, faultLateSource)
+			s.setFault(backup, faultLateSource)
+			s.runFor(pause)
+			s.clearFaults()
+			s.requireReach(5*time.Second, 0)
+			assert.Zero(t, countRequests(s, func(r player.Request) bool { return r.Rung < rung }), "pause %v, phase %v", pause, phase)
+		}
+	}
+}
+
 func TestPlaybackIsBackWithinASecondOfAnOutage(t *testing.T) {
 	for name, disconnect := range map[string]func(*session){
 		"silence": func(s *session) {

@@ -137,6 +137,8 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 	if order > 0 {
 		if slot.id != s.failover.active {
 			s.activate(now, slot)
+		} else {
+			s.recordEdgeAnswer(now, s.sendClock.removeQueueingDelay(now, answered), answered.requestTime)
 		}
 		arrivalTime := now
 		if playlist.Hint.Sequence < s.joinPosition.Sequence+joinSegmentCount {
@@ -148,6 +150,9 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 		linkLag := s.sendClock.measureLinkLag(now, answered, lag, now-s.arrivals.lastByteTime)
 		// On a long round trip the request comes after the part, which is no sign of a queue.
 		waitTime := max(0, now-answered.requestTime-s.roundTrip.minimum)
+		if s.failover.isSourceLate {
+			waitTime = 0 // The edge has said that it waits for its source.
+		}
 		s.roundTrip.addLag(min(lag, waitTime), min(linkLag, waitTime))
 		s.detectLadderChange(now, playlist)
 		s.endFailover(now, slot)

@@ -110,7 +110,7 @@ func (s *session) describeFetch(now time.Duration, part *Part) *abr.State {
 	s.fetchState = abr.State{
 		Now: now.Seconds(), Bitrates: s.bitrates, Rung: s.rung, MaxRung: s.findMaxRung(),
 		Throughput: s.strategy.Estimator.Throughput(), RoundTrip: s.roundTrip.get().Seconds(),
-		MinRoundTrip: s.roundTrip.minimum.Seconds(), ServerDelay: s.sendClock.peakServerDelay.Seconds(),
+		MinRoundTrip: s.roundTrip.minimum.Seconds(), ServerDelay: s.measureServerDelay(now, part).Seconds(),
 		Buffer: s.playback.Buffer, Latency: s.playback.Latency, Rate: s.playback.Rate, StallCount: s.stallCount,
 		PartDuration: s.playlist.partDuration().Seconds(), SegmentPartCount: s.playlist.segmentPartCount,
 		PartIndex: part.Position.Part, Lag: (now - s.clock.earliestArrival(part)).Seconds(),

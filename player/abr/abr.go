@@ -37,7 +37,7 @@ type State struct {
 	PrecedesJoin bool
 	// OldestLag is the lag of the oldest outstanding part, or 0.
 	OldestLag float64
-	// ServerDelay is the most lag that recent playlists had before they left the edge.
+	// ServerDelay is the most lag that recent playlists, or the outstanding parts, had before they left the edge.
 	ServerDelay float64
 	// MinLatency is the age of a part's first frame at its earliest possible arrival.
 	MinLatency float64

@@ -152,6 +152,9 @@ func (d *Deadline) ReviseRung(state *State) int {
 		startLag = state.Lag - 8*state.Transfer.ByteCount/throughput
 	}
 	continuedLag := state.predictPeakLag(state.Rung, startLag, throughput)
+	if continuedLag-state.ServerDelay < d.MaxLag {
+		return state.Rung // The lag is the edge's, and the link catches up.
+	}
 	// The parts before this one are needed again, as references.
 	startLag = state.Lag + state.RoundTrip + state.predictTransferTime(0, 0, state.PartIndex, throughput)
 	if state.predictPeakLag(0, startLag, throughput) < continuedLag {

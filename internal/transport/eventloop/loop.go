@@ -117,11 +117,16 @@ func (l *Loop) SpareDuration() time.Duration { return l.spareDuration }
 // SetupDuration returns the total time that the loop has spent on opening and closing connections.
 func (l *Loop) SetupDuration() time.Duration { return l.setupDuration }
 
+// IsSetupTask reports that the time of the running task counts towards SetupDuration.
+func (l *Loop) IsSetupTask() bool { return l.isSetupTask }
+
 // PostSetup is Post for a task that counts towards SetupDuration.
 func (l *Loop) PostSetup(task func()) bool {
 	return l.Post(func() {
 		start := time.Now()
+		l.isSetupTask = true
 		task()
+		l.isSetupTask = false
 		l.chargeSetup(time.Since(start))
 	})
 }

@@ -124,12 +124,13 @@ func (l *Loop) runTasks() {
 		if runTask == nil {
 			return
 		}
-		l.isAheadOfQueue, l.isSetupTask = class == classDue || l.isLinkBusy(), false
+		l.isAheadOfQueue = class == classDue || l.isLinkBusy()
 		runTask(l)
 		l.isAheadOfQueue = false
 		duration := time.Since(start) - elapsed
 		if elapsed += duration; l.isSetupTask {
 			l.chargeSetup(duration)
+			l.isSetupTask = false
 		}
 		l.chargeClass(class, duration)
 	}

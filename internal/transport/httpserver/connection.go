@@ -160,6 +160,9 @@ func (c *connection) HandleWritable() {
 	if output.size > 0 {
 		c.conn.Write(output.finish()...)
 		c.worker.sentSize += int64(output.size)
+		if !c.worker.loop.IsSetupTask() {
+			c.worker.writeCount++
+		}
 		c.sendCredit -= output.size
 		c.output.Size += int64(output.size)
 		c.worker.answers.recordAnswers(queue.isDelayingOutput(), c.worker.metrics)

@@ -39,6 +39,7 @@ type loopWorker struct {
 	windowWaiters []windowWaiter
 	// sentSize is the total output, and countedSize the part of it that the metrics include.
 	sentSize, countedSize int64
+	writeCount            int
 
 	date   dateField
 	paths  pathCache

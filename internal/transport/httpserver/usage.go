@@ -43,6 +43,8 @@ type SocketState struct {
 type Usage struct {
 	// SentSize is the number of bytes written, before TLS.
 	SentSize int64
+	// WriteCount is the number of writes outside of SetupDuration. net/http does not know it.
+	WriteCount int
 	// SpareDuration is the time spent waiting for work, and SetupDuration that spent on opening and closing connections.
 	// net/http knows neither.
 	SpareDuration, SetupDuration time.Duration
@@ -72,7 +74,7 @@ func (c *connection) ReadPeerAddress() netip.Addr {
 
 func (w *loopWorker) Usage() Usage {
 	return Usage{
-		SentSize: w.sentSize, SpareDuration: w.loop.SpareDuration(), SetupDuration: w.loop.SetupDuration(),
+		SentSize: w.sentSize, WriteCount: w.writeCount, SpareDuration: w.loop.SpareDuration(), SetupDuration: w.loop.SetupDuration(),
 		IsSpareDurationKnown: true, IsOverloaded: w.isOverloaded, InterfaceWaitDuration: w.loop.InterfaceWaitDuration(),
 	}
 }

@@ -3,6 +3,7 @@
 import { markAbsent } from "./absence.js";
 import { closeConnection, refusalDelay, releaseConnection } from "./connection.js";
 import { getSilenceDeadline, limitBackoff, recordContact, recordEdgeFailure, restartBackoff, routerAttemptPeriod, scheduleRetry } from "./failover.js";
+import { recordEdgeAnswer } from "./measurement.js";
 import { abandonMigration, handleUnavailableEdge } from "./migration.js";
 import { isOnCDN, recordCDNMediaRefusal, recordCDNRefusal, translateCDNRefusal } from "./pathway.js";
 import { getSegmentStart } from "./position.js";
@@ -74,6 +75,7 @@ export function handlePlaylistRefusal(session: Session, now: Duration, { connect
   }
   session.refusalStatus = refusal.status;
   if (refusal.status === statusUnavailable && connection === session.active) {
+    recordEdgeAnswer(session, now, now, requestTime);
     failover.isSourceLate = refusal.reason === "not-ready";
     const overloadDelay = refusal.reason === "overloaded" ? Math.min(++failover.overloadCount * second, maxOverloadDelay) : 0;
     pauseRequests(session, connection, now + Math.max(getRetryDelay(refusal), overloadDelay));

@@ -54,8 +54,25 @@ function addSample({ arrivals, strategy, bitrates }: Session, sample: Sample): v
  */
 const upstreamWaitFactor = 4;
 
-function predictDueTime({ clock, sendClock, roundTrip }: Session, entry: Entry): Duration {
-  return Math.max(clock.getEarliestArrival(entry.part) + sendClock.serverDelay, entry.requestTime + roundTrip.minimum);
+function predictDueTime({ clock, sendClock, roundTrip, arrivals }: Session, entry: Entry): Duration {
+  return Math.max(clock.getEarliestArrival(entry.part) + sendClock.serverDelay, entry.requestTime + roundTrip.minimum, arrivals.edgeWaitEnd);
+}
+
+/** The time in which an edge answers a blocking request. */
+const maxAnswerTime = 600 * millisecond;
+/** It exceeds the time between two parts. */
+const minMediaPause = 300 * millisecond;
+/** It leaves the time for a segment on a higher rung, and for its refetch, before the deadline. */
+const maxEdgeWait = 1500 * millisecond;
+
+/**
+ * Follows an answer of the active edge, which would have arrived at idleArrivalTime on an idle link. A timely answer after a pause
+ * of the media shows that the link works, and that the edge or its source is late. A lower rung would not arrive sooner.
+ */
+export function recordEdgeAnswer({ arrivals, roundTrip }: Session, now: Duration, idleArrivalTime: Duration, requestTime: Duration): void {
+  if (now - requestTime <= maxAnswerTime + roundTrip.minimum && idleArrivalTime - arrivals.lastByteTime > minMediaPause) {
+    arrivals.edgeWaitEnd = idleArrivalTime;
+  }
 }
 
 function measureUpstreamWait(session: Session, now: Duration, entry: Entry): Duration {
@@ -106,6 +123,9 @@ export function findMaxRung({ bitrates, bitrateCeiling, player }: Session): numb
 /** Returns the selector's view of the decision about part. */
 export function describeFetch(session: JoinedSession, now: Duration, part: Part): FetchState {
   const { playlist, roundTrip } = session;
+  const lag = now - session.clock.getEarliestArrival(part);
+  const oldestLag = measureOldestLag(session, now);
+  const edgeWait = Math.min(session.arrivals.edgeWaitEnd - now + Math.max(lag, oldestLag), maxEdgeWait);
   return {
     now: toSeconds(now),
     bitrates: session.strategy.selector.scaleBitrates(session.bitrates),
@@ -118,10 +138,10 @@ export function describeFetch(session: JoinedSession, now: Duration, part: Part)
     partDuration: toSeconds(playlist.partDuration),
     segmentPartCount: playlist.segmentPartCount,
     partIndex: getPartIndex(part.position),
-    lag: toSeconds(now - session.clock.getEarliestArrival(part)),
+    lag: toSeconds(lag),
     precedesJoin: part.position < session.joinPosition,
-    oldestLag: toSeconds(measureOldestLag(session, now)),
-    serverDelay: toSeconds(session.sendClock.peakServerDelay),
+    oldestLag: toSeconds(oldestLag),
+    serverDelay: toSeconds(Math.max(session.sendClock.peakServerDelay, edgeWait)),
     allowedLag: deadline - toSeconds(getPathDelay(session) + part.duration + fromMilliseconds(session.player.settings.displayDelayMs)),
     maxSourceDelay: toSeconds(session.clock.sourceDelay + session.clock.upstreamDelay - session.deadlineExtension + getSourceDelayError(session)),
     queuedByteCount: sumRemainingBytes(session.queue),

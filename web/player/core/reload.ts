@@ -4,6 +4,7 @@ import { activateConnection, refusalDelay } from "./connection.js";
 import { endFailover } from "./failover.js";
 import { maxLookahead } from "./fetch.js";
 import { detectLadderChange, refreshLadder } from "./ladder.js";
+import { recordEdgeAnswer } from "./measurement.js";
 import { appendNextPart, type NextPart } from "./next-part.js";
 import { finishMigration, reviewEdge } from "./migration.js";
 import { reviewPathway } from "./pathway.js";
@@ -84,15 +85,18 @@ export function adoptPlaylist(session: Session, now: Duration, reload: Reload, p
 
 function recordNewPart(session: Session, now: Duration, reload: Reload, playlist: Playlist): void {
   const { connection } = reload;
+  const idleArrivalTime = session.sendClock.removeQueueingDelay(now, connection.id, reload.sendTime);
   if (connection !== session.active) activateConnection(session, now, connection);
+  else recordEdgeAnswer(session, now, idleArrivalTime, reload.requestTime);
   const isJoining = getSequence(playlist.hint) < getSequence(session.joinPosition) + joinSegmentCount;
   // The bound limits the effect of a step of the edge's clock.
-  const arrivalTime = Math.max(isJoining ? now - playlist.partTarget : now, session.sendClock.removeQueueingDelay(now, connection.id, reload.sendTime));
+  const arrivalTime = Math.max(isJoining ? now - playlist.partTarget : now, idleArrivalTime);
   session.clock.followUpstreamDelay(reload.upstreamDelay);
   const lag = session.clock.addSample(arrivalTime, playlist) + now - arrivalTime;
   const linkLag = session.sendClock.measureLinkLag(now, connection.id, reload.sendTime, lag, now - session.arrivals.lastByteTime);
   // On a long round trip the request comes after the part, which is no sign of a queue.
-  const waitTime = Math.max(0, now - reload.requestTime - session.roundTrip.minimum);
+  // Nor is the wait for a source that the edge has called late.
+  const waitTime = session.failover.isSourceLate ? 0 : Math.max(0, now - reload.requestTime - session.roundTrip.minimum);
   session.roundTrip.addLag(Math.min(lag, waitTime), Math.min(linkLag, waitTime));
   detectLadderChange(session, now, playlist);
   endFailover(session, now, connection);

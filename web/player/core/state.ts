@@ -243,8 +243,8 @@ export class Session {
   hasShedRung = false;
   refusalStatus = 0;
   roundTrip = new RoundTripEstimator();
-  /** Describes the last part. recentLinkRate leaves out the wait for its first byte, which may be a long round trip. */
-  arrivals = { lastByteTime: 0, lastCompletionTime: 0, followsOutage: false, recentThroughput: 0, recentLinkRate: 0 };
+  /** Describes the last part. recentLinkRate leaves out the wait for its first byte, which may be a long round trip. recordEdgeAnswer sets edgeWaitEnd. */
+  arrivals = { lastByteTime: 0, lastCompletionTime: 0, edgeWaitEnd: 0, followsOutage: false, recentThroughput: 0, recentLinkRate: 0 };
 
   /** Both lists are empty until the router has answered. */
   multivariant: Multivariant = { rungs: [], edges: [] };

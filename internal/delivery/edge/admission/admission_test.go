@@ -64,6 +64,40 @@ func TestViewersOfALostZoneAreRefusedLast(t *testing.T) {
 	})
 }
 
+func TestLostZoneLeavesHalfOfTheBitrate(t *testing.T) {
+	for _, viewerCount := range []int{600, 700, 800} {
+		forEachSeed(t, Config{WorkerCount: 1}, func(t *testing.T, s *simulation) {
+			s.cpuShare, s.setupShare, s.fixedShare = 0.3, 0.02, 0.2
+			s.join(viewerCount, 10*time.Second, PriorityNew)
+			s.run(15 * time.Second)
+			bitrate := calculateMeanBitrate(s.players)
+			s.setupShare = 0.3
+			require.Zero(t, s.join(viewerCount/2, time.Second, PriorityFailover))
+			s.setupShare = 0.02
+			for range 10 * time.Second / UpdateInterval {
+				s.step()
+				require.Greater(t, calculateMeanBitrate(s.players), 0.5*bitrate, "%d viewers at %v", viewerCount, s.now)
+			}
+			_, deliveredShare := s.run(10 * time.Second)
+			assert.Greater(t, deliveredShare, 0.99)
+		})
+	}
+}
+
+func TestCrowdStepsUpOnlyAfterItHasConnected(t *testing.T) {
+	forEachSeed(t, Config{WorkerCount: 1}, func(t *testing.T, s *simulation) {
+		s.join(300, 4*time.Second, PriorityNew)
+		s.run(10 * time.Second)
+		s.setupShare = 0.6
+		s.join(1500, 2*time.Second, PriorityNew)
+		assert.InEpsilon(t, 5000e3, calculateMeanBitrate(s.players[:300]), 0.01)
+		assert.Less(t, calculateMeanBitrate(s.players[300:]), 700e3)
+		s.setupShare = 0
+		s.run(8 * time.Second)
+		assert.Greater(t, calculateMeanBitrate(s.players[300:]), 4000e3)
+	})
+}
+
 func TestCostOfReconnectionsRefusesNoViewerWhoFailsOver(t *testing.T) {
 	forEachSeed(t, Config{WorkerCount: 3}, func(t *testing.T, s *simulation) {
 		limitRung := func(player *simulatedPlayer) { player.maxRung = 1 }

@@ -26,6 +26,8 @@ type simulation struct {
 	cpuShare, linkBitrate float64
 	// setupShare is the share of each worker's time that new connections take.
 	setupShare float64
+	// fixedShare is the share of each worker's time that does not depend on its viewers, as for wake-ups and rendering.
+	fixedShare float64
 	// hasShortQueue makes a full link add no delay, so that only losses show it.
 	hasShortQueue bool
 	// isLinkLocal makes a full link hold back the output in the edge, so that no socket shows it.
@@ -131,7 +133,7 @@ func (s *simulation) step() {
 	for index := range utilizations {
 		utilizations[index] *= (0.9 + 0.2*s.random.Float64()) / s.cpuShare
 	}
-	pacedBitrate := min(bitrate/max(slices.Max(utilizations)/(1-s.setupShare), 1), s.Status().Link.PacingBitrate)
+	pacedBitrate := min(bitrate/max(slices.Max(utilizations)/(1-s.setupShare-s.fixedShare), 1), s.Status().Link.PacingBitrate)
 	s.sentBitrate = min(pacedBitrate, s.linkBitrate)
 	s.deliveredShare = (s.sentBitrate + 1) / (bitrate + 1)
 	for _, player := range s.players {
@@ -140,7 +142,7 @@ func (s *simulation) step() {
 	for index, worker := range s.workers {
 		usage := &s.usages[index]
 		usage.IsSpareDurationKnown, usage.IsOverloaded = true, pacedBitrate < bitrate
-		usage.SpareDuration += time.Duration(max(1-s.setupShare-s.deliveredShare*utilizations[index], 0) * float64(UpdateInterval))
+		usage.SpareDuration += time.Duration(max(1-s.setupShare-s.fixedShare-s.deliveredShare*utilizations[index], 0) * float64(UpdateInterval))
 		usage.SetupDuration += time.Duration(s.setupShare * float64(UpdateInterval))
 		if s.isLinkLocal && pacedBitrate > s.linkBitrate {
 			usage.InterfaceWaitDuration += UpdateInterval
@@ -158,6 +160,7 @@ func (s *simulation) deliverPart(player *simulatedPlayer, isLinkFull bool) {
 	player.output.ResponseCount += int64(responseCount)
 	s.usages[player.workerIndex].SentSize += size
 	s.usages[player.workerIndex].ResponseCount += responseCount
+	s.usages[player.workerIndex].WriteCount += (responseCount + 1) / 2
 	player.socket.WrittenSize, player.socket.AcknowledgedSize, player.socket.QueueDelay = player.output.Size, player.output.Size, 0
 	if isLinkFull && !s.hasShortQueue {
 		player.socket.QueueDelay = 80 * time.Millisecond

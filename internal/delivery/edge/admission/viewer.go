@@ -17,6 +17,9 @@ const (
 	stepDownTimeout = 3 * time.Second
 	// heldDecay applies per update. It halves a held bitrate in 90 s, so that a lasting overload is shared equally.
 	heldDecay = 0.99846
+	// heldGrowth applies per update too. A viewer holds a rung after playing it for 5 s, so a crowd that has stepped up too far
+	// steps down before the others.
+	heldGrowth = 0.04
 	// heldShare of the fair bitrate can be held. The rest covers the noise of the estimates, which would otherwise keep
 	// putting new viewers on the lowest rung.
 	heldShare = 0.8
@@ -184,7 +187,8 @@ func (v *Viewer) addDemand(total *demand, fairBitrate float64, now time.Duration
 		v.compliantAt = now
 	}
 	held := &v.Entitlement.heldBitrate
-	*held = max(*held*heldDecay, float32(min(v.ladder[v.rungIndex], heldShare*fairBitrate)))
+	played := float32(min(v.ladder[v.rungIndex], heldShare*fairBitrate))
+	*held = max(*held*heldDecay, min(*held+heldGrowth*played, played))
 	minIndex, maxIndex := v.rungIndex, v.rungIndex
 	if now-v.compliantAt < stepDownTimeout {
 		if minIndex = 0; now-v.limitedAt < PlayerTimeout {

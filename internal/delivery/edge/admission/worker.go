@@ -16,6 +16,8 @@ const (
 	// responseWork lies between the measured values for TLS and cleartext. An error in it matters only until the
 	// mix of rungs has been measured.
 	responseWork = 320_000
+	// Most of that is the cost of a write, which carries a playlist and a part. A viewer who joins gets many more in each.
+	responsesPerWrite = 2
 	// An assumed load at priorWorkRate raises the utilization to priorUtilization, because the cost of a few viewers
 	// cannot be told from that of an idle worker.
 	priorUtilization = 0.25
@@ -30,20 +32,17 @@ const (
 	// batchingGain is the most by which the estimate understates a worker that has spare time. A busier one serves
 	// more viewers per wake-up and per rendered playlist.
 	batchingGain = 0.37
-	// Until a worker has reached trustedUtilization, its estimate can be half of what a crowd's large bursts allow. No viewer
-	// loses a rung that it holds for that prediction, and any evidence of a lower cost counts in full.
-	trustedUtilization = 0.65
 	// While a crowd connects, its handshakes compete for the cores, and the worker's waits look like the cost of serving. So
-	// each disturbingSetupShare of time spent on connections slows the estimate of that cost, by up to maxCostInertia,
-	// unless the worker stays behind.
+	// each disturbingSetupShare of time spent on connections slows a fall of the capacity, by up to maxCostInertia, unless
+	// the worker stays behind. Work that has been done proves a capacity, so a rise counts at once.
 	disturbingSetupShare = 0.02
 	maxCostInertia       = 6
 	// New connections use the worker's reserve. If they keep taking more than setupReserve of its time, they get a budget of
 	// up to maxSetupBudget. Otherwise the viewers would be late, and would reconnect too.
 	setupReserve, maxSetupBudget = 0.08, 0.3
 	// Most of a viewer's cost does not depend on its bitrate, so half as many viewers again would take all of the bitrate.
-	// The worker uses its reserve, up to the limit for new viewers, to keep protectedBitrateShare of the recent mean.
-	protectedBitrateShare = 0.5
+	// The rungs that viewers hold may fill the worker up to maxProtectedUtilization, to keep protectedBitrateShare of the recent mean.
+	protectedBitrateShare, maxProtectedUtilization = 0.6, 0.95
 
 	// A viewer gets one playlist and one part per part duration. No connection counts for more than maxCostFactor
 	// times these rates, so that a flood of requests cannot pass for the cost of a viewer.
@@ -66,15 +65,17 @@ type Worker struct {
 
 	updatedAt time.Duration
 	previous  Usage
-	// These are moving averages. costUtilization has the weights of workRate. The last three cover only the connections that are playing.
-	workRate, costUtilization, utilization     float64
+	// capacity is the work per second of busy time.
+	capacity float64
+	// These are moving averages. The last three cover only the connections that are playing.
+	workRate, utilization                      float64
 	viewerCount, responseRate, overheadBitrate float64
 	// unpaidDebtEnd is Viewer.upstreamDebtEnd for all closed connections together.
 	unpaidDebtEnd time.Duration
-	// These are slow moving averages of the time spent on opening and closing connections, and of the time spent behind.
-	setupShare, overloadedShare float64
-	// These are decaying maxima of the viewers' mean bitrate, and of utilization.
-	recentBitrate, peakUtilization float64
+	// These are slow moving averages of the time spent on opening and closing connections, behind, and on any work.
+	setupShare, overloadedShare, busyShare float64
+	// These are decaying maxima of the viewers' mean bitrate, and of the time spent on connections.
+	recentBitrate, peakSetupShare float64
 }
 
 // Usage holds a worker's totals.
@@ -97,7 +98,7 @@ type workerLoad struct {
 }
 
 func newWorker(controller *Controller) *Worker {
-	w := &Worker{controller: controller}
+	w := &Worker{controller: controller, capacity: priorWorkRate}
 	w.publishLoad(new(workerLoad))
 	return w
 }
@@ -136,20 +137,17 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 
 	weight := 1 - math.Exp(-elapsedSeconds/measurementWindow.Seconds())
 	updateAverage := func(average *float64, value float64) { *average += weight * (value - *average) }
-	work := 8*float64(usage.SentSize-w.previous.SentSize) + responseWork*float64(usage.ResponseCount-w.previous.ResponseCount)
-	costWeight := weight
-	w.peakUtilization = max(w.peakUtilization*heldDecay, w.utilization)
-	isCheaper := work/elapsedSeconds*w.costUtilization > w.workRate*utilization
-	if w.overloadedShare <= starvedShare && (!isCheaper || w.peakUtilization >= trustedUtilization) {
-		costWeight /= min(1+max(setupShare, 2*w.setupShare)/disturbingSetupShare, maxCostInertia)
-	}
+	responseCount := min(usage.ResponseCount-w.previous.ResponseCount, responsesPerWrite*(usage.WriteCount-w.previous.WriteCount))
+	work := 8*float64(usage.SentSize-w.previous.SentSize) + responseWork*float64(responseCount)
+	updateAverage(&w.workRate, work/elapsedSeconds)
+	updateAverage(&w.utilization, utilization)
+	w.peakSetupShare = max(w.peakSetupShare*(1-weight), setupShare)
+	w.updateCapacity(setupShare, weight)
 	w.setupShare += weight / maxCostInertia * (setupShare - w.setupShare)
+	w.busyShare += weight / maxCostInertia * (utilization + setupShare - w.busyShare)
 	if w.overloadedShare *= 1 - weight/maxCostInertia; usage.IsOverloaded {
 		w.overloadedShare += weight / maxCostInertia
 	}
-	w.workRate += costWeight * (work/elapsedSeconds - w.workRate)
-	w.costUtilization += costWeight * (utilization - w.costUtilization)
-	updateAverage(&w.utilization, utilization)
 	if !isEdgeLate { // A late edge sends fewer playlists than its viewers need.
 		updateAverage(&w.viewerCount, load.demand.viewerCount)
 		updateAverage(&w.responseRate, responseRate)
@@ -161,6 +159,32 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 	w.controller.updateIfDue(now)
 }
 
+// updateCapacity takes the share of the last interval that new connections used, and the weight of that interval in an average.
+func (w *Worker) updateCapacity(setupShare, weight float64) {
+	assumed := max(priorUtilization-w.utilization, 0)
+	measured := (w.workRate + assumed*priorWorkRate) / (w.utilization + assumed)
+	inertia := min(1+max(setupShare, 2*w.setupShare)/disturbingSetupShare, maxCostInertia)
+	if measured > w.capacity || w.overloadedShare > starvedShare {
+		w.capacity = measured
+	} else {
+		w.capacity += weight / (weight + inertia - 1) * (measured - w.capacity)
+	}
+}
+
+// calculateTarget returns the work to which ceilings limit the worker. fixedWork is the part of it that is not media.
+func (w *Worker) calculateTarget(viewers *demand, capacity, fixedWork float64) float64 {
+	// A viewer steps up only into time that is spare now, so a crowd does not while it connects.
+	stepUpLimit := processorThresholds.target - max(w.peakSetupShare-max(w.setupShare, setupReserve), 0)
+	// The capacity understates a worker by about its recent spare time, so a sudden load is limited as the worker gets busy.
+	protectedLimit := processorThresholds.limits[PriorityNew]
+	if w.previous.IsSpareDurationKnown {
+		protectedLimit = max(protectedLimit, 2*maxProtectedUtilization-w.busyShare-w.overloadedShare/2)
+	}
+	heldWork := fixedWork + viewers.minBitrate + viewers.heldBitrate
+	protectedWork := min(fixedWork+viewers.viewerCount*protectedBitrateShare*w.recentBitrate, protectedLimit*capacity)
+	return max(stepUpLimit*capacity, min(heldWork, max(protectedWork, processorThresholds.target*capacity)))
+}
+
 func (w *Worker) publishLoad(load *workerLoad) {
 	capacity := minWorkRate
 	if w.previous.IsSpareDurationKnown {
@@ -168,22 +192,20 @@ func (w *Worker) publishLoad(load *workerLoad) {
 		if w.overloadedShare > starvedShare {
 			minRate = minStarvedWorkRate
 		}
-		assumed := max(priorUtilization-w.costUtilization, 0)
-		capacity = min(max((w.workRate+assumed*priorWorkRate)/(w.costUtilization+assumed), minRate), maxWorkRate)
+		capacity = min(max(w.capacity, minRate), maxWorkRate)
 	}
 	// Viewers who join fetch their buffer at once, which says nothing about their later rate of responses.
 	responseRate := min((w.responseRate+typicalResponseRate)/(w.viewerCount+1), typicalResponseRate)
 	load.demand.overheadBitrate = (w.overheadBitrate + typicalOverheadBitrate) / (w.viewerCount + 1)
 	cacheWork, viewerCount := w.cacheUsage.workRate, load.demand.viewerCount
 	w.recentBitrate = max(w.recentBitrate*heldDecay, load.demand.playedBitrate/(viewerCount+1))
-	protectedWork := cacheWork + viewerCount*(responseWork*responseRate+protectedBitrateShare*w.recentBitrate)
-	target := min(max(protectedWork, processorThresholds.target*capacity), processorThresholds.limits[PriorityNew]*capacity)
 	// Caches and new connections come out of what the viewers share.
 	otherWork := cacheWork + min(max(w.setupShare-setupReserve, 0), maxSetupBudget)*capacity
-	if w.peakUtilization < trustedUtilization {
-		target = max(target, otherWork+viewerCount*responseWork*responseRate+load.demand.minBitrate+load.demand.heldBitrate)
+	allocate := func(target float64) allocation {
+		return load.demand.allocate(max(target-otherWork, 0), max(capacity-otherWork, 0), responseWork*responseRate)
 	}
-	load.processor = load.demand.allocate(max(target-otherWork, 0), max(capacity-otherWork, 0), responseWork*responseRate)
+	load.processor = allocate(processorThresholds.target * capacity)
+	load.processor.fairBitrate = allocate(w.calculateTarget(&load.demand, capacity, otherWork+viewerCount*responseWork*responseRate)).fairBitrate
 	load.cacheBitrate = w.cacheUsage.bitrate
 	load.cacheLoad = load.demand.calculateCacheLoad(cacheWork, processorThresholds.target*capacity, responseWork*responseRate)
 	load.saturatedCapacity = load.processor.minRateCapacity * (1 + batchingGain*min(max(1-w.utilization-w.setupShare, 0)/(1-processorThresholds.target), 1))

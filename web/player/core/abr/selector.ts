@@ -134,7 +134,9 @@ export function reviseRung(state: FetchState, transfer?: Sample): number {
     if (busyTime > minMeasuredTime) throughput = Math.min(throughput, Math.max(bitCount / busyTime, state.bitrates[0]));
     startLag = state.lag - (8 * transfer.byteCount) / throughput;
   }
+  const continuedLag = predictPeakLag(state, state.rung, startLag, throughput);
+  if (continuedLag - state.serverDelay < maxLag) return state.rung; // The lag is the edge's, and the link catches up.
   // The parts before this one are needed again, as references.
   const refetchLag = state.lag + state.roundTrip + predictTransferTime(state, 0, 0, state.partIndex, throughput);
-  return predictPeakLag(state, 0, refetchLag, throughput) < predictPeakLag(state, state.rung, startLag, throughput) ? 0 : state.rung;
+  return predictPeakLag(state, 0, refetchLag, throughput) < continuedLag ? 0 : state.rung;
 }

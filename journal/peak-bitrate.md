@@ -1,0 +1,42 @@
+# Bitrate after a zone's loss, and beside a crowd
+
+## Problem
+
+`TestZoneLossAtPeak` and `TestZonePauseAtPeak` failed in most runs, with 18 to 20% of the bitrate in the worst second. They had passed once, so a later change to
+admission was suspected. **That was wrong.** They had passed by a small margin, which a slower or busier machine took away.
+
+The evidence is a row per 200 ms from each edge (viewers, busy time, capacity, the bitrate that was allowed and the one that was played), and a count of each
+reason for which a player lowered its rung. A *slowed* run has a quarter of the viewers, and makes each task of an edge take three times as long.
+
+## The bound
+
+A viewer costs as much as 3.2 Mbit/s of media besides its own bitrate B. If a worker was 80% busy and gets half as many viewers again, it can keep
+(3.2 + B) / 1.2 - 3.2 Mbit/s when it is saturated: 69% of 2.9 Mbit/s, 59% of 2.2 and 48% of 1.5. At 90% those are 47, 39 and 22%. So the last tenth of the processor
+decides the test, and the bound falls fast on a machine on which the viewers start with less. These figures are calculated, and leave out the second of reconnections.
+
+## What the rows showed
+
+| Finding | Change |
+|---|---|
+| After a pause, players played half of what was allowed. Almost **all** of them had refetched their segment on the lowest rung, and not only the paused edge's. A takeover or a paused relay makes a part 1.1 s late, which looked like a dead link. Their throughput estimate fell from 57 to 4 Mbit/s, and took over 6 s to return. The refetches hit the edges together with the reconnections. | A timely answer during a pause of the media proves the link. A part is not due before it, and up to 1.5 s of its lag counts as the server's. |
+| Ceilings were in force while the worker was 55 to 70% busy. Any set-up slowed the estimate in both directions, so it stayed frozen for 10 s after a failure. | It rises at once. Only a fall is slow. |
+| An estimate from a worker with spare time is low, and the ceilings stopped at 90% of it. | Held rungs may use 190% less the recent busy share, which settles at 95%. This replaces the rule for a worker that had never been 65% busy. |
+| During a crowd's joins the estimate doubled. A viewer who joins gets many responses per write, and their time counts as set-up. | At most two responses count per write, and none in a set-up task. |
+| The crowd then stepped up to 1,300 kbit/s on a worker that had no spare time, and held that. The playing viewers lost their rungs first, because theirs were the highest. | Steps up use only what set-up leaves, and a rung is held after 5 s. |
+
+Profiling the joins found nothing to remove: a connection costs the worker 0.4 to 0.6 ms, mostly in the writes of its first 2 s of media.
+
+## What each change gains
+
+Bitrate of the worst second. The first two rows are three alternating runs on a quiet machine with 6,000 viewers, of which the third had CPU time stolen by the host.
+
+| Version | Zone killed | Zone paused | Paused, 7,500 viewers | Playing viewers beside a crowd |
+|---|---|---|---|---|
+| Before | 43, 49, 45% | 35, 46, 37% | 36, 39, 24% | 81, 75, 20% |
+| The estimate and the limit for held rungs | 60, 64, 34% | 43, 56, 23% | 39, 43, 45% | 80, 71, 83% |
+
+One slowed run of a pause kept 13% with those changes and lost 7.3 points of deal reach. With the players' change too, one kept 63% and lost 0.6 points.
+In `simulate`, that change leaves deal reach as it was (94.70 and 94.71%; 94.41 and 94.39% with 100 ms of jitter at the edge).
+
+**Wrong guesses.** A limit that dropped to 90% as soon as the worker had been behind oscillated in the simulation, so it now falls gradually. Excusing the wait
+of a player that has just failed over made it start too high on a long round trip.
