@@ -141,7 +141,7 @@ func TestQueueDelayIsReportedForAsLongAsItHasRecurred(t *testing.T) {
 	require.Zero(t, c.node(0).GetQueueDelay())
 }
 
-func TestOneStarvedOriginHandsItsSuspendedChannelsToEquallyLoadedPeers(t *testing.T) {
+func TestOneStarvedOriginHandsItsChannelsToEquallyLoadedPeers(t *testing.T) {
 	c := startLargeCluster(t, 6, 20)
 	c.markWritersAsCommitted()
 	for range 10 * time.Second / TickInterval {
@@ -149,7 +149,7 @@ func TestOneStarvedOriginHandsItsSuspendedChannelsToEquallyLoadedPeers(t *testin
 		c.runFor(TickInterval)
 	}
 	require.Zero(t, c.node(0).CountSuspendedChannels())
-	require.Equal(t, minRunningCount, c.node(0).load.WriterCount)
+	require.Zero(t, c.node(0).load.WriterCount)
 }
 
 func TestBurstAtTheReturnOfAZoneSuspendsNoChannel(t *testing.T) {
