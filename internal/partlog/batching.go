@@ -10,8 +10,8 @@ const (
 	BatchInterval = 2 * TickInterval
 	// minBatchingWriterCount is the number of channels from which a batch usually has several records.
 	minBatchingWriterCount = 8
-	// minUnbatchedViewerCount is the audience at which batching would save about 3% of what the channel costs.
-	minUnbatchedViewerCount = 250
+	// minUnbatchedViewerCount is the audience that costs the edges as much as its channel costs the origins.
+	minUnbatchedViewerCount = 50
 	// unbatchedDuration exempts a new writer, whose viewers may have waited for a takeover.
 	unbatchedDuration = 5 * time.Second
 )
