@@ -1,6 +1,7 @@
 package player_test
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -49,7 +50,7 @@ func (s *session) describeStatus() map[string]any {
 		"state": status.State.String(), "sequence": status.Position.Sequence, "partIndex": status.Position.Part,
 		"offsetMs": convertToMilliseconds(status.Offset), "rate": status.Rate, "throughput": status.Throughput,
 		"isHostAway": status.IsHostAway, "server": status.Server, "refusalStatus": status.RefusalStatus,
-		"cues": describeCues(s.player.ListCurrentCues(s.now)), "unexpiredCues": describeCues(status.Cues),
+		"cues": describeCues(s.player.ListCurrentCues(s.now)), "unexpiredCues": describeCues(restoreListedStarts(status.Cues, s.player.ListCurrentCues(s.now))),
 	}
 	if !status.CaptureDate.IsZero() {
 		fields["captureDate"] = status.CaptureDate.UnixMilli()
@@ -61,6 +62,19 @@ func (s *session) describeStatus() map[string]any {
 		fields["wakeDelay"] = convertToMilliseconds(min(wakeTime-s.now, time.Hour))
 	}
 	return fields
+}
+
+// restoreListedStarts undoes the extension of a cue's oldest revision, which the port leaves to selectCues.
+func restoreListedStarts(cues, listed []player.Cue) (restored []player.Cue) {
+	for _, cue := range cues {
+		isSource := func(source player.Cue) bool {
+			return source.ID == cue.ID && source.Revision == cue.Revision && source.PlannedEndDate().Equal(cue.PlannedEndDate())
+		}
+		source := listed[slices.IndexFunc(listed, isSource)]
+		cue.StartDate, cue.Duration = source.StartDate, source.Duration
+		restored = append(restored, cue)
+	}
+	return restored
 }
 
 func describeCues(cues []player.Cue) []any {
