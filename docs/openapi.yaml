@@ -270,6 +270,32 @@ paths:
       responses:
         "200": { description: The result, content: { application/json: { schema: { $ref: "#/components/schemas/RestoreResult" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/revoked-certificates:
+    get:
+      operationId: listRevokedCertificates
+      summary: List the revoked node certificates
+      responses:
+        "200":
+          description: The newest revocation of each role and name
+          content: { application/json: { schema: { type: object, properties: { revoked_certificates: { type: array, items: { $ref: "#/components/schemas/RevokedCertificate" } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: revokeCertificate
+      summary: Revoke a node certificate, and the earlier ones of its role and name
+      description: 409 if it is a shared certificate that a running node uses. 202 while a node may have missed the revocation.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [certificate]
+              properties:
+                certificate: { type: string, description: "PEM, with any intermediate certificates" }
+                force: { type: boolean, description: Revoke a shared certificate although running nodes use it }
+      responses:
+        "204": { description: "Every other node refuses the certificate, and has closed its connections" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/pathways:
     get:
       operationId: listPathways
@@ -686,6 +712,12 @@ components:
               name: { type: string, description: "`edges`, or the name in a router's --cdn" }
               weight: { type: integer }
               router_count: { type: integer, description: The running routers that offer the pathway }
+    RevokedCertificate:
+      type: object
+      properties:
+        role: { type: string }
+        name: { type: string, description: Absent for the shared certificate of the role }
+        not_before: { type: string, format: date-time, description: That of the newest revoked certificate }
     Backup:
       type: object
       required: [version]
@@ -719,6 +751,7 @@ components:
           type: object
           description: Keyed by name. A restore revokes these tokens if an older backup has created them.
           additionalProperties: { type: array, items: { type: string } }
+        revoked_certificates: { type: array, items: { $ref: "#/components/schemas/RevokedCertificate" } }
         history_id: { type: string, description: "Identifies the etcd cluster, until a recovery" }
         node_roles:
           type: object

@@ -12,7 +12,7 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	command, options := newAdminGroup("node", "Inspect the nodes of a cluster")
+	command, options := newAdminGroup("node", "Inspect, remove and revoke the nodes of a cluster")
 	command.AddCommand(
 		adminCall[admin.NodeList]{
 			use: "list", summary: "List the nodes with their state and load", arguments: cobra.NoArgs,
@@ -28,6 +28,7 @@ func newNodeCommand() *cobra.Command {
 		newAdminAction(options, "defragment", "Shrink the control nodes' etcd databases, so that a full one accepts writes again", cobra.NoArgs,
 			func(ctx context.Context, client *admin.Client, _ []string) error { return client.DefragmentEtcd(ctx) }),
 	)
+	command.AddCommand(newRevocationCommands(options)...)
 	return command
 }
 

@@ -1,6 +1,10 @@
 package main
 
 import (
+	"os"
+	"os/signal"
+	"syscall"
+
 	"github.com/spf13/cobra"
 
 	"vaselka/internal/cluster/topology"
@@ -15,7 +19,7 @@ func newRoleCommand(role topology.Role, summary string) *cobra.Command {
 		Long: summary + `.
 
 Each flag can also be a variable (--peer-listen is VASELKA_PEER_LISTEN) or a key of the --config file.
-SIGTERM hands the node's work to other nodes before it exits.`,
+SIGTERM hands the node's work to other nodes before it exits. SIGHUP reloads its certificate.`,
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -23,6 +27,9 @@ SIGTERM hands the node's work to other nodes before it exits.`,
 	configPath := flags.String(config.FileFlagName, "", "YAML `file` whose keys are the names of these flags")
 	process := node.New(role, flags, node.TCPNetwork{})
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		hangups := make(chan os.Signal, 1)
+		signal.Notify(hangups, syscall.SIGHUP) // It stays in effect during the drain.
+		process.ReloadOn(hangups)
 		if err := applyEnvironment(command); err != nil {
 			return err
 		}

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"os/signal"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -45,7 +48,14 @@ A variable such as VASELKA_PLAYBACK_KEY_FILE applies to every role that has its 
 				return fmt.Errorf("--regions is %d, expected 0 to %d", count, maxRegionCount)
 			}
 			config.Output = command.OutOrStdout()
-			return demo.Run(command.Context(), config)
+			ctx := command.Context()
+			if !signal.Ignored(syscall.SIGHUP) { // Under nohup it is.
+				// A closed terminal would otherwise kill the nodes without a drain.
+				var stop context.CancelFunc
+				ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+				defer stop()
+			}
+			return demo.Run(ctx, config)
 		},
 	}
 	flags := command.Flags()

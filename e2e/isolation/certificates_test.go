@@ -5,7 +5,6 @@ package isolation
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -57,17 +56,4 @@ func requireEtcdDenials(t *testing.T, cluster *launcher.Cluster, tlsConfig *tls.
 	raftClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
 	_, err := launcher.FetchBody(t.Context(), raftClient, "https://"+cluster.FindNode("control-1").Address("raft")+"/members")
 	require.Error(t, err, "the Raft listener answered")
-}
-
-func TestKnownIssueEdgeCertificateRegistersAnyName(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(1)})
-	registration := (&isolation{Cluster: cluster}).registerEdge(t, "invented")
-	var violation error
-	for deadline := time.Now().Add(harness.WaitTimeout); violation == nil && time.Now().Before(deadline); time.Sleep(25 * time.Millisecond) {
-		if registration.HasRegistered() {
-			violation = errors.New("an edge that does not exist has registered")
-		}
-	}
-	harness.ExpectKnownIssue(t, "SECURITY-11", violation)
 }

@@ -121,7 +121,7 @@ func TestDeploymentGuide(t *testing.T) {
 	addresses := []string{addressPrefix + "1.10", addressPrefix + "2.10", addressPrefix + "3.10"}
 	secretDirectory := t.TempDir()
 	for _, name := range []string{"certificates", "public"} {
-		harness.RunVaselka(t, "certificate", filepath.Join(secretDirectory, name), "--host", strings.Join(addresses, ","))
+		harness.RunVaselka(t, "certificate", filepath.Join(secretDirectory, name), "--machine", "a1,b1,c1", "--host", strings.Join(addresses, ","))
 	}
 	require.NoError(t, os.WriteFile(secretDirectory+"/admin-token", []byte(rand.Text()+"\n"), 0o600))
 	publicRoots, err := pki.LoadRoots(secretDirectory + "/public/ca.crt")

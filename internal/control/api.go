@@ -4,6 +4,7 @@ package control
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,6 +49,8 @@ type Config struct {
 	// GetReport returns a node's current status report, or nil.
 	GetReport      func(nodeName string) *status.Report
 	DefragmentEtcd func(context.Context) error
+	// VerifyChain returns an error unless the cluster's authority has issued a node certificate.
+	VerifyChain func([]*x509.Certificate) error
 	// EtcdMember is nil in tests that run etcd themselves.
 	EtcdMember EtcdMember
 	// Archive is nil if the cluster records nothing.
@@ -127,6 +130,8 @@ func (a *API) listRoutes() []route {
 		newRoute("GET /v1/archive/channels", admin.ScopeRead, http.StatusOK, withArchive(a, a.listArchivedChannels)),
 		newRoute("GET /v1/nodes", admin.ScopeRead, http.StatusOK, a.listNodes),
 		newActionRoute("DELETE /v1/nodes/{name}", admin.ScopeAdmin, a.removeNode),
+		newRoute("GET /v1/revoked-certificates", admin.ScopeAdmin, http.StatusOK, a.listRevokedCertificates),
+		newRoute("POST /v1/revoked-certificates", admin.ScopeAdmin, http.StatusNoContent, a.revokeCertificate),
 		newRoute("GET /v1/pathways", admin.ScopeRead, http.StatusOK, a.listPathways),
 		newRoute("PATCH /v1/pathways", admin.ScopeAdmin, http.StatusOK, a.updatePathways),
 		newActionRoute("POST /v1/etcd/defragment", admin.ScopeAdmin, func(request *http.Request) error { return a.DefragmentEtcd(request.Context()) }),

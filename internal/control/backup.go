@@ -47,6 +47,9 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	if backup.PathwayWeights, err = a.Pathways.ReadWeights(request.Context()); err != nil {
 		return admin.Backup{}, err
 	}
+	if backup.RevokedCertificates, err = a.readRevocations(request.Context()); err != nil {
+		return admin.Backup{}, err
+	}
 	// This read follows that of the channels, so it has every revocation that their RevocationID stands for.
 	if backup.RevokedViewers, err = a.Channels.ListRevokedViewers(request.Context(), 0); err != nil {
 		return admin.Backup{}, err
@@ -90,6 +93,11 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 			return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: revoked_viewers: %v", err)
 		}
 	}
+	for _, revocation := range backup.RevokedCertificates {
+		if err := revocation.Validate(); err != nil {
+			return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: revoked_certificates: %v", err)
+		}
+	}
 	if err := validateNodeRoles(backup.NodeRoles); err != nil {
 		return admin.RestoreResult{}, err
 	}
@@ -107,6 +115,9 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 		if err := a.restoreToken(request.Context(), name, stored, backup); err != nil {
 			return admin.RestoreResult{}, err
 		}
+	}
+	if err := a.restoreRevocations(request.Context(), backup.RevokedCertificates); err != nil {
+		return admin.RestoreResult{}, err
 	}
 	if err := a.restoreSequenceLimit(request.Context(), backup); err != nil {
 		return admin.RestoreResult{}, err

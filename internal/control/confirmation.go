@@ -77,6 +77,10 @@ func (a *API) waitForState(ctx context.Context, channelName string, isRecorded s
 // waitForCaches returns nil once every node of the given roles has reported that its caches include an etcd revision.
 // A node that is down may be running behind a partition, so the change is pending until it returns or is removed.
 func (a *API) waitForCaches(ctx context.Context, revision int64, roles ...topology.Role) error {
+	return a.waitForNodeCaches(ctx, revision, func(node admin.Node) bool { return slices.Contains(roles, node.Role) })
+}
+
+func (a *API) waitForNodeCaches(ctx context.Context, revision int64, isAwaited func(admin.Node) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	if err := a.Roster.WaitUntilConfirmed(ctx); err != nil {
@@ -85,7 +89,7 @@ func (a *API) waitForCaches(ctx context.Context, revision int64, roles ...topolo
 	for {
 		stale := slices.DeleteFunc(a.describeNodes().Nodes, func(node admin.Node) bool {
 			report := a.GetReport(node.Name)
-			return !slices.Contains(roles, node.Role) || report != nil && report.CacheRevision >= revision
+			return !isAwaited(node) || report != nil && report.CacheRevision >= revision
 		})
 		if len(stale) == 0 {
 			return nil

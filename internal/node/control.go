@@ -84,7 +84,7 @@ func (r *controlRole) setUp(node *Node) error {
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
 		Writers: origin.NewCueClient(node.peerDialer), GetReport: reports.Report,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
-		Pathways: pathways, Roster: roster, DefragmentEtcd: node.etcd.Defragment,
+		Pathways: pathways, Roster: roster, DefragmentEtcd: node.etcd.Defragment, VerifyChain: node.authorizer.VerifyChain,
 		Archive: node.archive, TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(api.ReclaimCueIDs)
@@ -131,7 +131,7 @@ func (r *controlRole) setUpEtcd(node *Node, api *control.API) error {
 		Name: node.self.Name, Machine: node.self.Machine, UnverifiedNodes: config.TrimList(r.unverifiedNodes),
 		DataDirectory: filepath.Join(node.config.dataDirectory, "etcd"), Members: members,
 		ClientListen: r.etcdListen, RaftListen: r.raftListen, QuotaBytes: int64(r.etcdQuotaMiB) << 20,
-		Certificate: node.authorizer.Files, Interceptors: node.authorizer.NewEtcdInterceptors(api.ListRunningNodes), Logger: node.logger,
+		Credentials: node.authorizer.Credentials, Interceptors: node.authorizer.NewEtcdInterceptors(api.ListRunningNodes), Logger: node.logger,
 	}
 	// The directory stays current for up to 3 s after a loss of the quorum, which must not fail every control node's health.
 	const maxLeaderlessCheckCount = 3
@@ -150,7 +150,7 @@ func (r *controlRole) setUpEtcd(node *Node, api *control.API) error {
 	if err != nil {
 		return err
 	}
-	api.EtcdMember = member
+	api.EtcdMember, node.onCertificateReload = member, member.RelinkCertificate
 	joined := make(chan struct{})
 	node.tasks = append(node.tasks, func(ctx context.Context) error { return member.Run(ctx, func() { close(joined) }) })
 	// The other members can fill this node's caches, but a rolling restart must not go on before this one votes.

@@ -71,7 +71,8 @@ func (n *Node) setUpPeerServer() error {
 	if err != nil {
 		return err
 	}
-	n.peerServer = wire.NewServer(n.authorizer.NewServerConfig(), n.logger)
+	n.peerServer = wire.NewServer(new(tls.Config), n.logger)
+	n.peerServer.Guard = n.authorizer.GuardPeer
 	n.addTask(func(ctx context.Context) { n.peerServer.Serve(ctx, listener) })
 	n.self.PeerAddress, err = selectAdvertisedAddress("peer-address", n.config.peerAddress, n.config.peerListen)
 	return err

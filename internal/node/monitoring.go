@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"vaselka/internal/cluster/pki"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/transport/httpserver"
 
@@ -30,9 +29,9 @@ func (n *Node) setUpMonitoring() {
 		}
 		return 0
 	})
-	factory.NewGauge(prometheus.GaugeOpts{
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "vaselka_node_certificate_expiry_timestamp_seconds", Help: "When the loaded node certificate, or an authority above it, expires.",
-	}).Set(float64(pki.FindExpiry(n.peerDialer.TLSConfig).Unix()))
+	}, func() float64 { return float64(n.authorizer.FindExpiry().Unix()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "vaselka_node_dropped_log_lines_total", Help: "Log lines that were dropped because standard error was blocked.",
 	}, n.logWriter.countDroppedLines)
@@ -71,6 +70,7 @@ var (
 	drainingResponse = frontend.NewError(http.StatusServiceUnavailable, "draining")
 	startingResponse = frontend.NewError(http.StatusServiceUnavailable, "starting: waiting for etcd")
 	isolatedResponse = frontend.NewError(http.StatusServiceUnavailable, "isolated: an ingest node reaches no origin, or an etcd member no leader")
+	revokedResponse  = frontend.NewError(http.StatusServiceUnavailable, "revoked: the node needs a new certificate")
 	healthyResponse  = httpserver.NewResponse(http.StatusOK, []httpserver.Field{frontend.NoStoreField, frontend.PlainTextField}, []byte("ok\n"))
 
 	privateMetricsResponse = frontend.NewError(http.StatusNotFound, "outside loopback, /metrics needs --metrics-listen or --allow-public-metrics")
@@ -82,6 +82,8 @@ func (n *Node) serveHealth(_ *httpserver.Request, respond func(*httpserver.Respo
 	switch {
 	case n.isDraining.Load():
 		respond(drainingResponse)
+	case n.authorizer.CheckRevocation(n.authorizer.GetCertificate()) != nil:
+		respond(revokedResponse)
 	case !n.isReady.Load():
 		respond(startingResponse)
 	case n.isIsolated != nil && n.isIsolated():

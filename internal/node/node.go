@@ -20,6 +20,7 @@ import (
 	"vaselka/internal/archive"
 	"vaselka/internal/cluster/access"
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/transport/httpserver"
@@ -40,6 +41,8 @@ type Node struct {
 	config  commonConfig
 	flags   *pflag.FlagSet
 	network Network
+	// reloadSignals may be nil.
+	reloadSignals <-chan os.Signal
 
 	// These are ready when role.setUp is called. ctx ends after the drain.
 	ctx        context.Context
@@ -69,6 +72,8 @@ type Node struct {
 	loadSteps []func(context.Context) error
 	// onRegistered, if it is set, must complete before the node is ready.
 	onRegistered func(context.Context) error
+	// onCertificateReload, if it is set, follows each reading of the certificate.
+	onCertificateReload func() error
 	// drainSteps run in order after the node has been marked as draining.
 	drainSteps []func(context.Context)
 	// localDrainSteps need no other node. They run after the drain delay, also while etcd is unavailable.
@@ -144,10 +149,10 @@ func (n *Node) setUp(ctx context.Context) (err error) {
 	n.self.Name, n.self.Region = config.name, config.region
 	n.self.Zone, n.self.Machine, n.self.Location = config.zone, config.machine, config.location
 	n.registry = prometheus.NewRegistry()
-	if n.authorizer, err = access.NewAuthorizer(config.certificateDirectory, n.self.Role, n.logger, n.registry); err != nil {
+	if n.authorizer, err = access.NewAuthorizer(config.certificateDirectory, pki.Identity{Role: n.self.Role, Name: n.self.Name}, n.logger, n.registry); err != nil {
 		return fmt.Errorf("--certificate-dir: %w", err)
 	}
-	n.peerDialer = wire.Dialer{TLSConfig: n.authorizer.NewClientConfig(), DialSocket: n.network.Dial}
+	n.peerDialer = wire.Dialer{Guard: n.authorizer.GuardPeer, DialSocket: n.network.Dial}
 	if err := n.connectToEtcd(); err != nil {
 		return err
 	}
@@ -163,7 +168,8 @@ func (n *Node) setUp(ctx context.Context) (err error) {
 }
 
 func (n *Node) connectToEtcd() (err error) {
-	if n.etcd, err = metadata.NewClient(n.config.etcdAddresses, n.authorizer.NewEtcdClientConfig(), n.logger, grpc.WithContextDialer(n.network.Dial)); err != nil {
+	options := []grpc.DialOption{grpc.WithTransportCredentials(n.authorizer.NewGRPCCredentials()), grpc.WithContextDialer(n.network.Dial)}
+	if n.etcd, err = metadata.NewClient(n.config.etcdAddresses, nil, n.logger, options...); err != nil {
 		return fmt.Errorf("--etcd: %w", err)
 	}
 	n.self.BootID, n.etcd.PrefersNearestMember = n.etcd.BootID(), n.self.Region != ""
@@ -174,6 +180,9 @@ func (n *Node) connectToEtcd() (err error) {
 		n.directory = metadata.NewDirectory(n.etcd)
 	}
 	n.addCache(n.directory)
+	n.authorizer.Directory = n.directory
+	n.followRevocations()
+	n.addTask(n.reloadCertificate)
 	return nil
 }
 
@@ -195,6 +204,8 @@ type etcdCache interface {
 // FillReport implements status.Source.
 func (n *Node) FillReport(report *status.Report) {
 	report.BootID, report.CacheRevision = n.self.BootID, n.directory.Revision()
+	certificate := pki.NewRevocation(n.authorizer.GetCertificate())
+	report.HasSharedCertificate, report.CertificateNotBefore = certificate.Name == "", certificate.NotBefore
 	for _, cache := range n.caches {
 		report.CacheRevision = min(report.CacheRevision, cache.Revision())
 	}

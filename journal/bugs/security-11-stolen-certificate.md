@@ -12,6 +12,8 @@ A certificate names a role, and [by design](../role-certificates.md) whoever has
 
 ## Fix
 
+Invented nodes and revocation were fixed later, by [a certificate for each node](../node-certificates.md). The other three cases remain limits. The first analysis follows.
+
 Not fixed, and no attempt was made beyond this analysis.
 
 | Case | What rules a fix out |
@@ -33,4 +35,4 @@ None.
 
 ## Tests
 
-The expected failure `SECURITY-11`.
+`TestNodeCertificateActsOnlyUnderItsName` replaces the expected failure `SECURITY-11`.

@@ -37,11 +37,23 @@ func newAuthorizers(t testing.TB) map[topology.Role]*Authorizer {
 	directory, authorizers := t.TempDir(), map[topology.Role]*Authorizer{}
 	require.NoError(t, pki.WriteDirectory(directory, nil))
 	for _, role := range topology.ListRoles() {
-		authorizer, err := NewAuthorizer(directory, role, logger, nil)
+		authorizer, err := NewAuthorizer(directory, pki.Identity{Role: role, Name: string(role)}, logger, nil)
 		require.NoError(t, err)
 		authorizers[role] = authorizer
 	}
 	return authorizers
+}
+
+func loadConfig(t *testing.T, authorizer *Authorizer) *tls.Config {
+	config, err := pki.LoadNodeConfig(authorizer.GetFiles())
+	require.NoError(t, err)
+	return config
+}
+
+func verifyPeer(authorizer *Authorizer, address string, state tls.ConnectionState) error {
+	config, release := authorizer.GuardPeer(nil, address)
+	defer release()
+	return config.VerifyConnection(state)
 }
 
 // startEtcd returns the address of a member in which one node of each role is registered, under the role's name.
@@ -49,13 +61,13 @@ func startEtcd(t *testing.T, authorizers map[topology.Role]*Authorizer) string {
 	const anyPort = etcdserver.AnyLoopbackPort
 	server, err := etcdserver.Start(etcdserver.Config{
 		Name: "test", DataDirectory: t.TempDir(), Members: map[string]string{"test": anyPort}, ClientListen: anyPort, RaftListen: anyPort,
-		Certificate: authorizers[control].Files, Interceptors: authorizers[control].NewEtcdInterceptors(listNoNodes), Logger: logger,
+		Credentials: authorizers[control].Credentials, Interceptors: authorizers[control].NewEtcdInterceptors(listNoNodes), Logger: logger,
 	})
 	require.NoError(t, err)
 	t.Cleanup(server.Close)
 	address := server.Clients[0].Addr().String()
 	for _, role := range []topology.Role{edge, router, relay, ingest, origin, control} {
-		etcd := metadatatest.Etcd{Address: address, TLSConfig: authorizers[role].NewEtcdClientConfig()}
+		etcd := metadatatest.Etcd{Address: address, TLSConfig: loadConfig(t, authorizers[role])}
 		registration := metadata.NewRegistration(etcd.NewClient(t), topology.Node{Name: string(role), Role: role})
 		directory := metadata.NewUpstreamDirectory(etcd.NewClient(t))
 		metadatatest.RunInBackground(t, registration.Run)
@@ -83,7 +95,7 @@ func buildRegistration(tableName, name string, role topology.Role, leaseID int64
 func TestEdgeInEtcd(t *testing.T) {
 	authorizers := newAuthorizers(t)
 	connection, err := grpc.NewClient(startEtcd(t, authorizers),
-		grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(authorizers[edge].NewEtcdClientConfig())))
+		grpc.WithNoProxy(), grpc.WithTransportCredentials(authorizers[edge].NewGRPCCredentials()))
 	require.NoError(t, err)
 	defer connection.Close()
 	readLeaseID := func(suffix string) int64 {
@@ -186,10 +198,10 @@ func TestBothEndsOfAPeerConnectionApplyThePolicy(t *testing.T) {
 		{control, origin, "unlisted/1", false},
 	} {
 		buildState := func(peer topology.Role) tls.ConnectionState {
-			return tls.ConnectionState{NegotiatedProtocol: test.service, PeerCertificates: []*x509.Certificate{authorizers[peer].tlsConfig.Certificates[0].Leaf}}
+			return tls.ConnectionState{NegotiatedProtocol: test.service, PeerCertificates: []*x509.Certificate{authorizers[peer].GetCertificate()}}
 		}
-		assert.Equal(t, test.isPermitted, authorizers[test.server].NewServerConfig().VerifyConnection(buildState(test.client)) == nil, "server of %v", test)
-		assert.Equal(t, test.isPermitted, authorizers[test.client].NewClientConfig().VerifyConnection(buildState(test.server)) == nil, "client of %v", test)
+		assert.Equal(t, test.isPermitted, verifyPeer(authorizers[test.server], "", buildState(test.client)) == nil, "server of %v", test)
+		assert.Equal(t, test.isPermitted, verifyPeer(authorizers[test.client], "server:1", buildState(test.server)) == nil, "client of %v", test)
 	}
 	assert.ErrorContains(t, CheckServices(origin, []string{"log", "unlisted/1"}), `no entry for the service "unlisted/1"`)
 }
@@ -200,13 +212,13 @@ func TestCertificateOfAnotherRoleIsRefusedAtStart(t *testing.T) {
 	for _, extension := range []string{".crt", ".key"} {
 		require.NoError(t, os.Rename(directory+"/control"+extension, directory+"/edge"+extension))
 	}
-	_, err := NewAuthorizer(directory, edge, logger, nil)
+	_, err := NewAuthorizer(directory, pki.Identity{Role: edge, Name: "edge-1"}, logger, nil)
 	assert.ErrorContains(t, err, `edge.crt has the common name "vaselka-control", expected "vaselka-edge"`)
 }
 
 func BenchmarkAuthorizeRead(b *testing.B) {
 	authorizers := newAuthorizers(b)
-	state := tls.ConnectionState{PeerCertificates: []*x509.Certificate{authorizers[edge].tlsConfig.Certificates[0].Leaf}}
+	state := tls.ConnectionState{PeerCertificates: []*x509.Certificate{authorizers[edge].GetCertificate()}}
 	ctx := peer.NewContext(b.Context(), &peer.Peer{Addr: new(net.TCPAddr), AuthInfo: credentials.TLSInfo{State: state}})
 	request := &pb.RangeRequest{Key: buildKey("catalog/"), RangeEnd: buildKey("catalog0")}
 	for b.Loop() {

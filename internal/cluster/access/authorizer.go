@@ -1,10 +1,12 @@
 package access
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,11 +21,11 @@ import (
 
 // Authorizer holds one node's certificate, and applies the policy to the node's connections.
 type Authorizer struct {
-	// Files is the certificate that the node presents.
-	Files pki.Files
+	*pki.Credentials
+	// Directory, unless it is nil, names the nodes that may answer at an address. It must be set before the first connection.
+	Directory topology.Directory
 
 	role       topology.Role
-	tlsConfig  *tls.Config
 	logger     *slog.Logger
 	logLimiter rate.Sometimes
 	// These apply to the requests to an embedded etcd member.
@@ -32,34 +34,47 @@ type Authorizer struct {
 	denials      prometheus.Counter
 }
 
-// NewAuthorizer loads the certificate of role from directory. registerer may be nil.
-func NewAuthorizer(directory string, role topology.Role, logger *slog.Logger, registerer prometheus.Registerer) (*Authorizer, error) {
-	a := &Authorizer{Files: pki.GetRoleFiles(directory, role), role: role, logger: logger, logLimiter: rate.Sometimes{First: 10, Interval: time.Second}}
-	a.writeLimiter.buckets = map[bucketKey]*rate.Limiter{}
-	var err error
-	if a.tlsConfig, err = pki.LoadNodeConfig(a.Files); err != nil {
+// NewAuthorizer loads the certificate of self from directory. registerer may be nil.
+func NewAuthorizer(directory string, self pki.Identity, logger *slog.Logger, registerer prometheus.Registerer) (*Authorizer, error) {
+	credentials, err := pki.OpenCredentials(self, func() pki.Files { return pki.FindNodeFiles(directory, self) })
+	if err != nil {
 		return nil, err
 	}
-	own := a.tlsConfig.Certificates[0].Leaf
-	if pki.ParseRole(own) != role {
-		return nil, fmt.Errorf("%s has the common name %q, expected %q", a.Files.Certificate, own.Subject.CommonName, pki.FormatCommonName(role))
-	}
+	a := &Authorizer{Credentials: credentials, role: self.Role, logger: logger, logLimiter: rate.Sometimes{First: 10, Interval: time.Second}}
+	a.writeLimiter.buckets = map[bucketKey]*rate.Limiter{}
 	a.denials = promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 		Name: "vaselka_access_denials_total", Help: "Peer connections and etcd requests that the peer's certificate does not permit.",
 	})
 	return a, nil
 }
 
-// NewServerConfig returns the TLS configuration of the peer listener, whose handshake fails for a client that may not
-// call the service that it selects.
-func (a *Authorizer) NewServerConfig() *tls.Config {
-	return a.newPeerConfig(func(peer topology.Role, service string) error { return authorizeCall(peer, a.role, service) })
+// GuardPeer is the wire.Guard of the peer services. A handshake fails unless the client's role may call the service of the
+// server's role, and the server is the node that is registered at the address.
+func (a *Authorizer) GuardPeer(socket net.Conn, address string) (*tls.Config, func()) {
+	return a.GuardSocket(socket, func(state tls.ConnectionState) error {
+		service, _ := wire.ParseProtocolName(state.NegotiatedProtocol)
+		return a.authorizeCertificate(state.PeerCertificates[0], func(peer pki.Identity) error {
+			if address == "" {
+				return authorizeCall(peer.Role, a.role, service)
+			}
+			return cmp.Or(authorizeCall(a.role, peer.Role, service), a.authorizeAddress(peer, address))
+		})
+	})
 }
 
-// NewClientConfig returns the TLS configuration for calls to peers, whose handshake fails for a server of another role
-// than the service's.
-func (a *Authorizer) NewClientConfig() *tls.Config {
-	return a.newPeerConfig(func(peer topology.Role, service string) error { return authorizeCall(a.role, peer, service) })
+// authorizeAddress accepts any of several nodes that are listed with one address, since a successor may have another name.
+func (a *Authorizer) authorizeAddress(peer pki.Identity, address string) (err error) {
+	if peer.Name == "" || a.Directory == nil {
+		return nil
+	}
+	for _, node := range a.Directory.ListNodes(peer.Role) {
+		if node.PeerAddress == address {
+			if err = peer.AuthorizeName(node.Name); err == nil {
+				break
+			}
+		}
+	}
+	return err
 }
 
 func authorizeCall(client, server topology.Role, service string) error {
@@ -69,21 +84,12 @@ func authorizeCall(client, server topology.Role, service string) error {
 	return nil
 }
 
-func (a *Authorizer) newPeerConfig(authorize func(peer topology.Role, service string) error) *tls.Config {
-	config := a.tlsConfig.Clone()
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		service, _ := wire.ParseProtocolName(state.NegotiatedProtocol)
-		return a.authorizeCertificate(state.PeerCertificates[0], func(peer topology.Role) error { return authorize(peer, service) })
-	}
-	return config
-}
-
-// authorizeCertificate passes the role of a verified certificate to authorize, and records a denial.
-func (a *Authorizer) authorizeCertificate(certificate *x509.Certificate, authorize func(topology.Role) error) (err error) {
-	if role := pki.ParseRole(certificate); role != "" {
-		err = authorize(role)
+// authorizeCertificate passes the identity of a verified certificate to authorize, and records a denial.
+func (a *Authorizer) authorizeCertificate(certificate *x509.Certificate, authorize func(pki.Identity) error) (err error) {
+	if peer := pki.ParseIdentity(certificate); peer.Role != "" {
+		err = authorize(peer)
 	} else {
-		err = fmt.Errorf("the peer's certificate has the common name %q, which names no role", certificate.Subject.CommonName)
+		err = fmt.Errorf("the peer's certificate has the common name %q and the URIs %q, expected a role and at most one node", certificate.Subject.CommonName, certificate.URIs)
 	}
 	if err != nil {
 		a.denials.Inc()

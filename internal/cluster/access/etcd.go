@@ -2,9 +2,7 @@ package access
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"time"
 
@@ -17,20 +15,7 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
-	"vaselka/internal/cluster/topology"
 )
-
-// NewEtcdClientConfig returns the TLS configuration for the calls to etcd.
-func (a *Authorizer) NewEtcdClientConfig() *tls.Config {
-	config := a.tlsConfig.Clone()
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if role := pki.ParseRole(state.PeerCertificates[0]); role != control {
-			return fmt.Errorf("the etcd member's certificate has the role %q, expected %s", role, control)
-		}
-		return nil
-	}
-	return config
-}
 
 // NewEtcdInterceptors returns the options that make an embedded member authorize each request. Responses, and so
 // watch events, pass no check. See journal/role-certificates.md.
@@ -66,9 +51,9 @@ func (a *Authorizer) authorizeEtcdRequest(ctx context.Context, request any, stor
 	client, _ := peer.FromContext(ctx)
 	certificate := client.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0] // The listener requires one.
 	var storeError error
-	denial := a.authorizeCertificate(certificate, func(role topology.Role) (err error) {
-		if role != control {
-			err = a.authorizeRole(ctx, role, request, store)
+	denial := a.authorizeCertificate(certificate, func(identity pki.Identity) (err error) {
+		if identity.Role != control {
+			err = a.authorizeIdentity(ctx, identity, request, store)
 		}
 		if errors.Is(err, metadata.ErrUnavailable) {
 			storeError, err = status.Error(codes.Unavailable, err.Error()), nil
@@ -81,7 +66,11 @@ func (a *Authorizer) authorizeEtcdRequest(ctx context.Context, request any, stor
 	return storeError
 }
 
-func (a *Authorizer) authorizeRole(ctx context.Context, role topology.Role, request any, store etcdserverpb.KVServer) error {
+func (a *Authorizer) authorizeIdentity(ctx context.Context, identity pki.Identity, request any, store etcdserverpb.KVServer) error {
+	role := identity.Role
+	if err := metadata.AuthorizeNamedNode(ctx, identity, request); err != nil {
+		return err
+	}
 	if err := policy[role].Authorize(ctx, role, request, store); err != nil {
 		return err
 	}

@@ -9,8 +9,10 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	grpcmetadata "google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
+	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 )
 
@@ -33,6 +35,34 @@ func (listRunning RunningNodes) AuthorizeOwner(ctx context.Context, role topolog
 		if !isSentBy(ctx, node) {
 			return fmt.Errorf("the %s %q is running at %s, and only that process may change its registration", role, node.Name, node.PeerAddress)
 		}
+	}
+	return nil
+}
+
+// AuthorizeNamedNode returns an error if identity is bound to a name, and a request writes the keys of another node or uses the lease of
+// another process.
+func AuthorizeNamedNode(ctx context.Context, identity pki.Identity, request any) error {
+	if identity.Name == "" {
+		return nil
+	}
+	for _, name := range ListWrittenNodeNames(identity.Role, request) {
+		if err := identity.AuthorizeName(name); err != nil {
+			return err
+		}
+	}
+	var leaseID int64
+	switch request := request.(type) {
+	case *etcdserverpb.LeaseGrantRequest:
+		leaseID = request.ID
+	case *etcdserverpb.LeaseKeepAliveRequest:
+		leaseID = request.ID
+	case *etcdserverpb.LeaseRevokeRequest:
+		leaseID = request.ID
+	default:
+		return nil
+	}
+	if secrets := grpcmetadata.ValueFromIncomingContext(ctx, secretHeader); len(secrets) != 1 || leaseID != deriveLeaseID(identity.Role, processSecret(secrets[0]).deriveBootID()) {
+		return fmt.Errorf("%v may not use the lease %x of another process", identity, leaseID)
 	}
 	return nil
 }
@@ -149,7 +179,7 @@ type keyRange interface {
 
 func (p Permissions) authorizeRead(role topology.Role, keys keyRange) error {
 	key, end := keys.GetKey(), keys.GetRangeEnd()
-	if isInTables(key, end, historyTableName) || isInTables(key, end, p.ReadTables...) || isInTables(key, end, p.WriteTables...) ||
+	if isInTables(key, end, historyTableName, revokedCertificatesTableName) || isInTables(key, end, p.ReadTables...) || isInTables(key, end, p.WriteTables...) ||
 		len(end) == 0 && isInTables(key, nil, selectNodeTable(role)) {
 		return nil
 	}

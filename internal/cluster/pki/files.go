@@ -32,6 +32,25 @@ func GetRoleFiles(directory string, role topology.Role) Files {
 	return getFiles(directory, string(role))
 }
 
+// nodeFilePrefix precedes a node's name in the names of its files.
+const nodeFilePrefix = "node-"
+
+func getIdentityFiles(directory string, identity Identity) Files {
+	if identity.Name == "" {
+		return GetRoleFiles(directory, identity.Role)
+	}
+	return getFiles(directory, nodeFilePrefix+identity.Name)
+}
+
+// FindNodeFiles returns the paths of a node's own certificate, unless the directory has only the shared one of its role.
+func FindNodeFiles(directory string, node Identity) Files {
+	own, shared := getIdentityFiles(directory, node), GetRoleFiles(directory, node.Role)
+	if !isPresent(own.Certificate) && isPresent(shared.Certificate) {
+		return shared
+	}
+	return own
+}
+
 // GetServerFiles returns the paths of the HTTPS certificate in a certificate directory.
 func GetServerFiles(directory string) Files { return getFiles(directory, "server") }
 
@@ -43,9 +62,15 @@ func getFiles(directory, name string) Files {
 	}
 }
 
-// WriteDirectory issues each role's certificate into directory, and an HTTPS certificate for hosts, or else for those
-// of the one that it issued earlier. It reuses the directory's authority if there is one, so that earlier certificates stay valid.
-func WriteDirectory(directory string, hosts []string) error {
+// WriteDirectory issues the certificates of identities into directory, and an HTTPS certificate for hosts. Without identities it renews all
+// that the directory has, or else issues a shared one for each role. It reuses the directory's authority if there is one, so that earlier
+// certificates stay valid.
+func WriteDirectory(directory string, hosts []string, identities ...Identity) error {
+	for _, identity := range identities {
+		if err := identity.Validate(); err != nil {
+			return err
+		}
+	}
 	for _, host := range hosts {
 		if net.ParseIP(host) == nil && !dnsNamePattern.MatchString(host) {
 			return fmt.Errorf("host is %q, expected a DNS name or an IP address", host)
@@ -58,17 +83,26 @@ func WriteDirectory(directory string, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	for _, role := range topology.ListRoles() {
-		node, err := authority.IssueNode(role)
+	if len(identities) == 0 {
+		if identities, err = listRenewedIdentities(directory); err != nil {
+			return err
+		}
+		if len(hosts) == 0 {
+			hosts = listCertifiedHosts(GetServerFiles(directory), authority)
+		}
+	}
+	for _, identity := range identities {
+		files, previousNotBefore := getIdentityFiles(directory, identity), time.Time{}
+		if previous, err := readCertificate(files.Certificate); err == nil && previous.NotBefore.Before(time.Now()) {
+			previousNotBefore = previous.NotBefore
+		}
+		node, err := authority.IssueNode(identity, previousNotBefore)
 		if err != nil {
 			return err
 		}
-		if err := writeKeyPair(GetRoleFiles(directory, role), node); err != nil {
+		if err := writeKeyPair(files, node); err != nil {
 			return err
 		}
-	}
-	if len(hosts) == 0 {
-		hosts = listCertifiedHosts(GetServerFiles(directory), authority)
 	}
 	if len(hosts) == 0 {
 		return nil
@@ -78,6 +112,54 @@ func WriteDirectory(directory string, hosts []string) error {
 		return err
 	}
 	return writeKeyPair(GetServerFiles(directory), server)
+}
+
+func readCertificate(path string) (*x509.Certificate, error) {
+	data, err := pemfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := ParseChain(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return chain[0], nil
+}
+
+// ListSharedIdentities returns one identity for each role.
+func ListSharedIdentities() (identities []Identity) {
+	for _, role := range topology.ListRoles() {
+		identities = append(identities, Identity{Role: role})
+	}
+	return identities
+}
+
+// listRenewedIdentities includes the shared ones unless the directory has only certificates of single nodes.
+func listRenewedIdentities(directory string) (identities []Identity, err error) {
+	paths, err := fs.Glob(os.DirFS(directory), nodeFilePrefix+"*.crt")
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		certificate, err := readCertificate(filepath.Join(directory, path))
+		if err != nil {
+			return nil, err
+		}
+		if identity := ParseIdentity(certificate); identity.Name != "" {
+			identities = append(identities, identity)
+		}
+	}
+	hasShared := slices.ContainsFunc(topology.ListRoles(), func(role topology.Role) bool { return isPresent(GetRoleFiles(directory, role).Certificate) })
+	if hasShared || len(identities) == 0 {
+		identities = append(identities, ListSharedIdentities()...)
+	}
+	return identities, nil
+}
+
+// isPresent is true also if the file cannot be examined, so that reading it reports the cause.
+func isPresent(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // listCertifiedHosts returns the hosts of an HTTPS certificate, or none unless authority has issued it.
@@ -120,6 +202,10 @@ func checkHasNoKey(directory string) error {
 	paths := []string{getFiles(directory, "ca").Key}
 	for _, role := range topology.ListRoles() {
 		paths = append(paths, GetRoleFiles(directory, role).Key)
+	}
+	nodeKeys, _ := fs.Glob(os.DirFS(directory), nodeFilePrefix+"*.key") // The pattern is valid.
+	for _, name := range nodeKeys {
+		paths = append(paths, filepath.Join(directory, name))
 	}
 	for _, path := range paths {
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
@@ -192,16 +278,17 @@ func FindExpiry(config *tls.Config) (expiry time.Time) {
 }
 
 func verifyNodeChain(config *tls.Config, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
-	chain := config.Certificates[0]
+	chain, err := x509.ParseCertificates(slices.Concat(config.Certificates[0].Certificate...))
+	if err != nil {
+		return nil, fmt.Errorf("parse the chain: %w", err)
+	}
+	return verifyChain(chain, config.RootCAs, usage)
+}
+
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
 	intermediates := x509.NewCertPool()
-	for _, encoded := range chain.Certificate[1:] {
-		certificate, err := x509.ParseCertificate(encoded)
-		if err != nil {
-			return nil, fmt.Errorf("parse the chain: %w", err)
-		}
+	for _, certificate := range chain[1:] {
 		intermediates.AddCert(certificate)
 	}
-	return chain.Leaf.Verify(x509.VerifyOptions{
-		DNSName: NodeName, Roots: config.RootCAs, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage},
-	})
+	return chain[0].Verify(x509.VerifyOptions{DNSName: NodeName, Roots: roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}})
 }

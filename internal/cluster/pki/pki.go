@@ -1,7 +1,7 @@
 // Package pki issues and loads the certificates of a cluster.
 //
-// All nodes share one certificate authority. A node certificate proves a role in the cluster, not an address:
-// its common name has the role and its DNS name is NodeName, so a node can change its address without a new certificate.
+// All nodes share one certificate authority. A node certificate proves an Identity, not an address: its common name has the role,
+// a URI has the node's name, and its DNS name is NodeName, so a node can change its address without a new certificate.
 package pki
 
 import (
@@ -12,6 +12,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -81,10 +82,13 @@ func parseAuthority(pair KeyPair) (*Authority, error) {
 	return &Authority{KeyPair: pair, parsed: parsed}, nil
 }
 
-// IssueNode issues a role's certificate for both sides of node-to-node connections.
-func (a *Authority) IssueNode(role topology.Role) (KeyPair, error) {
+// IssueNode issues a certificate for both sides of node-to-node connections. Its NotBefore follows previousNotBefore, so that
+// the Revocation of an earlier certificate never includes it.
+func (a *Authority) IssueNode(identity Identity, previousNotBefore time.Time) (KeyPair, error) {
 	return issueCertificate(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: FormatCommonName(role)},
+		Subject:     pkix.Name{CommonName: FormatCommonName(identity.Role)},
+		URIs:        identity.listURIs(),
+		NotBefore:   previousNotBefore.Add(time.Second),
 		DNSNames:    []string{NodeName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
@@ -111,7 +115,7 @@ func (a *Authority) IssueServer(hosts []string) (KeyPair, error) {
 
 // NewNodeConfig issues a control node's certificate and returns its mutual TLS configuration, without using files.
 func (a *Authority) NewNodeConfig() (*tls.Config, error) {
-	pair, err := a.IssueNode(topology.RoleControl)
+	pair, err := a.IssueNode(Identity{Role: topology.RoleControl}, time.Time{})
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +134,9 @@ func issueCertificate(template *x509.Certificate, lifetime time.Duration, issuer
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("generate key: %w", err)
 	}
-	template.NotBefore = time.Now().Add(-clockSkewAllowance)
+	if notBefore := time.Now().Add(-clockSkewAllowance); notBefore.After(template.NotBefore) {
+		template.NotBefore = notBefore
+	}
 	template.NotAfter = time.Now().Add(lifetime)
 	parent, signer := template, any(key)
 	if issuer != nil {
@@ -159,4 +165,18 @@ func buildMutualConfig(certificate tls.Certificate, roots *x509.CertPool, server
 		ServerName:   serverName,
 		MinVersion:   tls.VersionTLS13,
 	}
+}
+
+// ParseChain returns the certificates of a PEM file, and skips its other blocks.
+func ParseChain(data []byte) (chain []*x509.Certificate, err error) {
+	var encoded []byte
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == "CERTIFICATE" {
+			encoded = append(encoded, block.Bytes...)
+		}
+	}
+	if len(encoded) == 0 {
+		return nil, errors.New("found no PEM certificate")
+	}
+	return x509.ParseCertificates(encoded)
 }

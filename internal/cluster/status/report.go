@@ -2,7 +2,11 @@
 // of edges, and control nodes, for the admin API. Reports change with every viewer, so they never pass through etcd.
 package status
 
-import "vaselka/internal/media"
+import (
+	"time"
+
+	"vaselka/internal/media"
+)
 
 // Report is a snapshot of one node. Ages are measured on the reporting node's monotonic clock.
 type Report struct {
@@ -23,6 +27,9 @@ type Report struct {
 	BootID uint64 `json:"boot_id,string"`
 	// CacheRevision is an etcd revision up to which all of the node's caches reflect every write.
 	CacheRevision int64 `json:"cache_revision,omitempty"`
+	// HasSharedCertificate and CertificateNotBefore describe the certificate of the node's new connections.
+	HasSharedCertificate bool      `json:"shared_certificate,omitempty"`
+	CertificateNotBefore time.Time `json:"certificate_not_before,omitzero"`
 	// LacksPlaybackKeys is set by an edge that cannot verify tokens, and so refuses private channels.
 	LacksPlaybackKeys bool `json:"lacks_playback_keys,omitempty"`
 	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves.

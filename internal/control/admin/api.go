@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
@@ -200,8 +201,9 @@ type Backup struct {
 	// RevokedTokenNames keeps an older backup from bringing those tokens back after a recovery.
 	RevokedTokenNames []string `json:"revoked_admin_tokens,omitempty"`
 	// RevokedTokenHashes lists, by name, the tokens that a restore revokes if an older backup has created them.
-	RevokedTokenHashes map[string][]string      `json:"revoked_admin_token_hashes,omitempty"`
-	RevokedViewers     []metadata.RevokedViewer `json:"revoked_viewers,omitempty"`
+	RevokedTokenHashes  map[string][]string      `json:"revoked_admin_token_hashes,omitempty"`
+	RevokedViewers      []metadata.RevokedViewer `json:"revoked_viewers,omitempty"`
+	RevokedCertificates []pki.Revocation         `json:"revoked_certificates,omitempty"`
 	// PathwayWeights has those that an operator has set.
 	PathwayWeights metadata.PathwayWeights `json:"pathway_weights,omitempty"`
 	// HistoryID identifies the etcd cluster. A recovery changes it.

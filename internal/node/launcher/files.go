@@ -48,12 +48,14 @@ func (d dataDirectory) lock() (*os.File, error) {
 // writeCredentials issues certificates for the hosts of nodes. It keeps the authority and token of an earlier run.
 func (d dataDirectory) writeCredentials(nodes []*Node) (adminToken string, err error) {
 	hosts := []string{"localhost", loopbackHost}
+	identities := pki.ListSharedIdentities() // They serve nodes that are started by hand.
 	for _, node := range nodes {
+		identities = append(identities, pki.Identity{Role: node.Role, Name: node.Name})
 		if !slices.Contains(hosts, node.Host) {
 			hosts = append(hosts, node.Host)
 		}
 	}
-	if err := pki.WriteDirectory(d.certificateDirectory(), hosts); err != nil {
+	if err := pki.WriteDirectory(d.certificateDirectory(), hosts, identities...); err != nil {
 		return "", err
 	}
 	adminToken, err = config.ReadSecret(d.tokenPath())

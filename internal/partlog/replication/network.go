@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/partlog"
 	"vaselka/internal/transport/wire"
@@ -35,9 +36,13 @@ type peerLinks struct {
 func (s *Service) RegisterServices(server *wire.Server) {
 	server.Handle(serviceName, listenOptions, func(conn *wire.Conn) {
 		var batch []*partlog.Message
+		peer := pki.ParseIdentity(conn.PeerCertificates[0])
 		err := conn.ReceiveAll(func(received wire.Message) error {
 			// Decoding in the connection's goroutine keeps checksums out of the loop.
 			message, err := partlog.UnmarshalMessage(partlog.MessageType(received.Type), received.Body)
+			if err == nil {
+				err = peer.AuthorizeName(message.Sender.Name)
+			}
 			if err != nil {
 				s.config.Logger.Warn("closing a log connection", "error", err)
 				return err

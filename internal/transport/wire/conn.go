@@ -7,6 +7,7 @@ package wire
 import (
 	"bufio"
 	"cmp"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -55,6 +56,10 @@ type Options struct {
 type Conn struct {
 	// AcceptTime precedes the handshake of a Server, and thus the return of the peer's Dial. It is zero for other connections.
 	AcceptTime time.Time
+	// PeerCertificates is the verified chain of a client, in a connection that a Server has accepted.
+	PeerCertificates []*x509.Certificate
+	// onClose is nil, or guarded by mutex.
+	onClose func()
 
 	options Options
 	// established is closed once transport and reader are set.
@@ -253,6 +258,15 @@ func (c *Conn) FlushAndClose(timeout time.Duration) {
 	}
 }
 
+// callOnClose takes a function that does not block, and does not use the connection.
+func (c *Conn) callOnClose(onClose func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.onClose = onClose; c.err != nil {
+		onClose()
+	}
+}
+
 func (c *Conn) closeWithError(err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -267,6 +281,9 @@ func (c *Conn) closeLocked(err error) {
 	c.heartbeats.recordWrite(time.Now(), 0)
 	c.queue = sendQueue{}
 	close(c.done)
+	if c.onClose != nil {
+		c.onClose()
+	}
 	if c.transport != nil {
 		// Closing a socket waits for its pending reads and writes to return, and Send must not wait.
 		go c.transport.stream.Close()

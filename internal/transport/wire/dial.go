@@ -12,9 +12,15 @@ import (
 // that a new attempt, not a long backoff, follows the end of a partition.
 const connectTimeout = 2 * time.Second
 
+// Guard returns the TLS configuration of one connection, and may close socket at any time until release is called. address is
+// empty for a socket that a Server has accepted.
+type Guard func(socket net.Conn, address string) (config *tls.Config, release func())
+
 // Dialer connects to the services of other nodes.
 type Dialer struct {
 	TLSConfig *tls.Config
+	// Guard, unless it is nil, replaces TLSConfig.
+	Guard Guard
 	// DialSocket opens the connection below TLS. If it is nil, that is DialTCP.
 	DialSocket func(ctx context.Context, address string) (net.Conn, error)
 }
@@ -26,12 +32,13 @@ func DialTCP(ctx context.Context, address string) (net.Conn, error) {
 
 // Dial connects to a service and completes the TLS handshake.
 func (d Dialer) Dial(ctx context.Context, address, service string, options Options) (*Conn, error) {
-	transport, err := d.dialTransport(ctx, address, service)
+	transport, release, err := d.dialTransport(ctx, address, service)
 	if err != nil {
 		return nil, err
 	}
 	conn := newPendingConn(options)
 	conn.establish(transport)
+	conn.callOnClose(release)
 	return conn, nil
 }
 
@@ -41,31 +48,36 @@ func (d Dialer) Connect(address, service string, options Options) *Conn {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
 		defer cancel()
-		transport, err := d.dialTransport(ctx, address, service)
+		transport, release, err := d.dialTransport(ctx, address, service)
 		if err != nil {
 			conn.closeWithError(err)
 			return
 		}
 		conn.establish(transport)
+		conn.callOnClose(release)
 	}()
 	return conn
 }
 
-func (d Dialer) dialTransport(ctx context.Context, address, service string) (*transport, error) {
+func (d Dialer) dialTransport(ctx context.Context, address, service string) (_ *transport, release func(), _ error) {
 	if d.DialSocket == nil {
 		d.DialSocket = DialTCP
 	}
 	socket, err := d.DialSocket(ctx, address)
 	if err != nil {
-		return nil, fmt.Errorf("connect to service %q: %w", service, err)
+		return nil, nil, fmt.Errorf("connect to service %q: %w", service, err)
 	}
-	config := d.TLSConfig.Clone()
+	config, release := d.TLSConfig.Clone(), func() {}
+	if d.Guard != nil {
+		config, release = d.Guard(socket, address)
+	}
 	config.NextProtos = []string{formatProtocolName(service)}
 	config.DynamicRecordSizingDisabled = true
 	stream := NewTLSClient(socket, config)
 	if err := stream.HandshakeContext(ctx); err != nil {
+		release()
 		_ = socket.Close()
-		return nil, fmt.Errorf("TLS handshake with service %q of protocol version %d at %s: %w", service, ProtocolVersion, address, err)
+		return nil, nil, fmt.Errorf("TLS handshake with service %q of protocol version %d at %s: %w", service, ProtocolVersion, address, err)
 	}
-	return newTransport(stream), nil
+	return newTransport(stream), release, nil
 }

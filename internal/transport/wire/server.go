@@ -30,6 +30,9 @@ type service struct {
 
 // Server accepts TLS connections and passes each to the service that its ALPN name selects.
 type Server struct {
+	// Guard, unless it is nil, replaces the configuration of NewServer. It must be set before Serve.
+	Guard Guard
+
 	config   *tls.Config
 	logger   *slog.Logger
 	services map[string]service
@@ -101,7 +104,14 @@ func AcceptSockets(ctx context.Context, listener net.Listener, logger *slog.Logg
 
 func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 	acceptTime := time.Now()
-	stream := tlsrecord.NewConn(socket, s.config, tlsrecord.Server)
+	config := s.config
+	if s.Guard != nil {
+		var release func()
+		config, release = s.Guard(socket, "")
+		defer release()
+		config.NextProtos, config.DynamicRecordSizingDisabled, config.GetConfigForClient = s.config.NextProtos, true, s.logOtherVersion
+	}
+	stream := tlsrecord.NewConn(socket, config, tlsrecord.Server)
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	err := stream.HandshakeContext(handshakeContext)
 	cancel()
@@ -113,7 +123,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 		return
 	}
 	conn := newPendingConn(service.options)
-	conn.AcceptTime = acceptTime
+	conn.AcceptTime, conn.PeerCertificates = acceptTime, stream.ConnectionState().PeerCertificates
 	conn.establish(newTransport(stream))
 	defer context.AfterFunc(ctx, conn.Close)()
 	service.handler(conn)

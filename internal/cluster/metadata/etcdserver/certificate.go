@@ -3,30 +3,125 @@ package etcdserver
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/transport/pemfile"
+	"vaselka/internal/transport/wait"
 )
 
-// convertCertificate returns files that etcd, which takes only paths, can parse. It copies only a file that has a byte
-// order mark, so that keys otherwise stay out of the data directory.
-func convertCertificate(files pki.Files, dataDirectory string) (pki.Files, error) {
+// revocationCheckInterval bounds the time for which a member exchanges Raft messages with a revoked one.
+const revocationCheckInterval = 100 * time.Millisecond
+
+// linkCertificate gives etcd, which reads fixed paths for each connection that it opens, links to files. It copies only a file that
+// has a byte order mark, which etcd cannot parse, so that keys otherwise stay out of the data directory.
+func linkCertificate(files pki.Files, dataDirectory string) (pki.Files, error) {
 	directory := filepath.Join(dataDirectory, "certificates")
-	if err := os.RemoveAll(directory); err != nil {
-		return files, err
-	}
 	for name, path := range map[string]*string{"ca.crt": &files.Authority, "member.crt": &files.Certificate, "member.key": &files.Key} {
-		stored, storedErr := os.ReadFile(*path)
-		converted, err := pemfile.Read(*path)
-		if err = cmp.Or(storedErr, err); err == nil && !bytes.Equal(stored, converted) {
-			*path = filepath.Join(directory, name)
-			err = cmp.Or(os.MkdirAll(directory, 0o700), os.WriteFile(*path, converted, 0o600))
+		source, pathErr := filepath.Abs(*path)
+		stored, storedErr := os.ReadFile(source)
+		converted, err := pemfile.Read(source)
+		*path = filepath.Join(directory, name)
+		temporaryPath := *path + ".new"
+		if err = cmp.Or(pathErr, storedErr, err, os.MkdirAll(directory, 0o700), os.RemoveAll(temporaryPath)); err != nil {
+			return files, err
 		}
-		if err != nil {
+		if bytes.Equal(stored, converted) {
+			err = os.Symlink(source, temporaryPath)
+		} else {
+			err = os.WriteFile(temporaryPath, converted, 0o600)
+		}
+		if err = cmp.Or(err, os.Rename(temporaryPath, *path)); err != nil {
 			return files, err
 		}
 	}
 	return files, nil
+}
+
+// RelinkCertificate must follow each change of the files of Config.Credentials.
+func (m *Member) RelinkCertificate() error {
+	m.linkMutex.Lock()
+	defer m.linkMutex.Unlock()
+	_, err := linkCertificate(m.config.Credentials.GetFiles(), m.config.DataDirectory)
+	return err
+}
+
+// raftListener admits control nodes whose certificates are not revoked.
+type raftListener struct {
+	net.Listener
+	credentials *pki.Credentials
+}
+
+func (l raftListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return tls.Server(l.credentials.WrapSocket(socket, pki.RequireControl)), nil
+}
+
+// dialPeer connects to the Raft listener at address, and notes the certificate whose key it has.
+func (m *Member) dialPeer(ctx context.Context, dial func(ctx context.Context, network, address string) (net.Conn, error), address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(m.config.Credentials.WrapSocket(socket, pki.RequireControl))
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		if errors.Is(err, pki.ErrRevoked) {
+			m.peerCertificates.Delete(address)
+		}
+		return nil, err
+	}
+	m.peerCertificates.Store(address, conn.ConnectionState().PeerCertificates[0])
+	return conn, nil
+}
+
+// isolateRevokedMembers runs until ctx ends. etcd opens Raft connections of its own, and has no hook for their certificates. Once any
+// control node's certificate is revoked, the member therefore exchanges messages only with those whose addresses have last presented another.
+func (m *Member) isolateRevokedMembers(ctx context.Context, running *runningMember) {
+	isCut, isProbing := map[types.ID]bool{}, new(sync.Map)
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, revocationCheckInterval) {
+		if !slices.ContainsFunc(m.config.Credentials.ListRevocations(), func(revocation pki.Revocation) bool { return revocation.Role == topology.RoleControl }) {
+			continue
+		}
+		for _, member := range running.Cluster().Members() {
+			if member.ID == running.MemberID() || len(member.PeerURLs) == 0 {
+				continue
+			}
+			address := strings.TrimPrefix(member.PeerURLs[0], raftScheme)
+			certificate, isKnown := m.peerCertificates.Load(address)
+			if isKnown && m.config.Credentials.CheckRevocation(certificate.(*x509.Certificate)) == nil {
+				if isCut[member.ID] {
+					running.MendPeer(member.ID)
+				}
+				delete(isCut, member.ID)
+				continue
+			}
+			running.CutPeer(member.ID)
+			isCut[member.ID] = true
+			if _, isBusy := isProbing.LoadOrStore(address, nil); !isBusy {
+				go func() {
+					defer isProbing.Delete(address)
+					m.queryPeer(ctx, address, false)
+				}()
+			}
+		}
+	}
 }

@@ -2,7 +2,6 @@ package etcdserver
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -31,8 +30,9 @@ const (
 
 // leaderMonitor starts an election when the leader's process has ended. An election is safe at any time.
 type leaderMonitor struct {
-	server    *etcdserver.EtcdServer
-	tlsConfig *tls.Config
+	server *etcdserver.EtcdServer
+	// dialPeer completes a TLS handshake with a Raft listener.
+	dialPeer func(ctx context.Context, address string) (net.Conn, error)
 }
 
 func (m leaderMonitor) run(ctx context.Context) {
@@ -99,6 +99,5 @@ func (m leaderMonitor) dial(ctx context.Context, member *membership.Member) (net
 	if member == nil {
 		return nil, net.ErrClosed
 	}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout}, Config: m.tlsConfig}
-	return dialer.DialContext(ctx, "tcp", strings.TrimPrefix(member.PeerURLs[0], raftScheme))
+	return m.dialPeer(ctx, strings.TrimPrefix(member.PeerURLs[0], raftScheme))
 }

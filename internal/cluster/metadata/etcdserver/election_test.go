@@ -1,7 +1,9 @@
 package etcdserver
 
 import (
+	"context"
 	"crypto/tls"
+	"net"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -19,7 +21,11 @@ func TestMemberWaitsForTheCampaignOfADistantOne(t *testing.T) {
 	}}
 	server.StartTLS()
 	defer server.Close()
-	monitor := leaderMonitor{tlsConfig: &tls.Config{InsecureSkipVerify: true}}
+	monitor := leaderMonitor{dialPeer: func(ctx context.Context, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		return (&tls.Dialer{Config: &tls.Config{InsecureSkipVerify: true}}).DialContext(ctx, "tcp", address)
+	}}
 	member := &membership.Member{RaftAttributes: membership.RaftAttributes{PeerURLs: []string{raftScheme + server.Listener.Addr().String()}}}
 	startedAt := time.Now()
 	monitor.waitForCampaign(t.Context(), member)

@@ -2,9 +2,9 @@ package etcdserver
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -19,7 +19,6 @@ import (
 	"google.golang.org/grpc"
 
 	"vaselka/internal/cluster/metadata"
-	"vaselka/internal/cluster/pki"
 	"vaselka/internal/transport/wait"
 )
 
@@ -40,10 +39,12 @@ type Member struct {
 	directory dataDirectory
 	// client knows the addresses of the other members.
 	client        *metadata.Client
-	tlsConfig     *tls.Config
-	peerTLSInfo   transport.TLSInfo
 	peerTransport *http.Transport
 	witnesses     *witnessService
+
+	// peerCertificates maps a Raft address to the *x509.Certificate that it has last presented.
+	peerCertificates sync.Map
+	linkMutex        sync.Mutex
 
 	// running is nil until etcd has started, and stoppedStatus until the data has been read.
 	running       atomic.Pointer[runningMember]
@@ -80,21 +81,21 @@ func (r *runningMember) isVoter() bool {
 
 // NewMember returns a member that starts in Run.
 func NewMember(config Config, client *metadata.Client) (*Member, error) {
-	tlsConfig, err := pki.LoadNodeConfig(config.Certificate)
+	if err := config.openCredentials(); err != nil {
+		return nil, err
+	}
+	peerTransport, err := transport.NewTimeoutTransport(transport.TLSInfo{}, statusTimeout, peerReadTimeout, peerReadTimeout)
 	if err != nil {
 		return nil, err
 	}
-	_, peerTLSInfo, err := buildTLSInfo(config)
-	if err != nil {
-		return nil, err
-	}
-	peerTransport, err := transport.NewTimeoutTransport(peerTLSInfo, statusTimeout, peerReadTimeout, peerReadTimeout)
 	m := &Member{
-		config: config, directory: dataDirectory(config.DataDirectory), client: client, tlsConfig: tlsConfig, peerTLSInfo: peerTLSInfo, peerTransport: peerTransport,
-		soleMemberRequests: make(chan struct{}),
+		config: config, directory: dataDirectory(config.DataDirectory), client: client, peerTransport: peerTransport, soleMemberRequests: make(chan struct{}),
+	}
+	peerTransport.Proxy, peerTransport.DialTLSContext = nil, func(ctx context.Context, _, address string) (net.Conn, error) {
+		return m.dialPeer(ctx, peerTransport.DialContext, address)
 	}
 	m.witnesses = newWitnessService(m.readCurrentRecord)
-	return m, err
+	return m, nil
 }
 
 // Run runs the member until ctx ends or the member fails. It calls onJoined once the member has caught up with a quorum, and votes.
@@ -135,6 +136,8 @@ func (m *Member) startServer(config Config) (*embed.Etcd, error) {
 		m.witnesses.register(server)
 		m.clientServer.Store(server)
 	}
+	m.linkMutex.Lock()
+	defer m.linkMutex.Unlock()
 	return Start(config)
 }
 
@@ -159,7 +162,11 @@ func (m *Member) superviseServer(ctx context.Context, server *embed.Etcd, onJoin
 	// A removed member's data no longer shows whether it was a learner.
 	var hasVoted atomic.Bool
 	hasVoted.Store(running.isVoter() || running.IsIDRemoved(uint64(running.MemberID())))
-	go leaderMonitor{server.Server, m.tlsConfig}.run(ctx)
+	dialPeer := func(ctx context.Context, address string) (net.Conn, error) {
+		return m.dialPeer(ctx, new(net.Dialer).DialContext, address)
+	}
+	go leaderMonitor{server.Server, dialPeer}.run(ctx)
+	go m.isolateRevokedMembers(ctx, running)
 	failure := make(chan error, 1)
 	// etcd closes its store only after the goroutines of GoAttach have returned.
 	running.GoAttach(func() { failure <- m.monitorCluster(ctx, running) })

@@ -18,8 +18,7 @@ import (
 
 // servePeers takes the place of etcd's Raft listener, which admits no further paths, and is closed until etcd starts.
 func (m *Member) servePeers() (io.Closer, error) {
-	listener, err := transport.NewListenerWithOpts(m.config.RaftListen, "https",
-		transport.WithTLSInfo(&m.peerTLSInfo), transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	listener, err := transport.NewListenerWithOpts(m.config.RaftListen, "http", transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
 	if err != nil {
 		return nil, fmt.Errorf("listen for etcd members: %w", err)
 	}
@@ -38,7 +37,7 @@ func (m *Member) servePeers() (io.Closer, error) {
 		http.Error(writer, "the etcd member has not started", http.StatusServiceUnavailable)
 	})
 	server := &http.Server{Handler: mux, ErrorLog: slog.NewLogLogger(m.config.Logger.Handler(), slog.LevelDebug)} //nolint:gosec // The listener has timeouts.
-	go server.Serve(listener)                                                                                     //nolint:errcheck // It returns when the server is closed.
+	go server.Serve(raftListener{listener, m.config.Credentials})                                                 //nolint:errcheck // It returns when the server is closed.
 	return server, nil
 }
 

@@ -35,7 +35,9 @@ type Config struct {
 	// RaftListen is empty if the caller of Start serves the other members.
 	RaftListen string
 	// Members maps the name of every member, which must include this one, to its Raft address.
-	Members     map[string]string
+	Members map[string]string
+	// Credentials, if it is nil, is loaded from Certificate.
+	Credentials *pki.Credentials
 	Certificate pki.Files
 	// QuotaBytes is the size of the database above which writes are refused, or 0 for etcd's default.
 	QuotaBytes int64
@@ -67,6 +69,9 @@ func Start(config Config) (*embed.Etcd, error) {
 	if err != nil {
 		return nil, fmt.Errorf("resolve etcd's listen address %s: %w", config.ClientListen, err)
 	}
+	if err := config.openCredentials(); err != nil {
+		return nil, err
+	}
 	etcdConfig := embed.NewConfig()
 	etcdConfig.Name = config.Name
 	etcdConfig.Dir = config.DataDirectory
@@ -92,6 +97,7 @@ func Start(config Config) (*embed.Etcd, error) {
 		return nil, err
 	}
 	etcdConfig.GRPCAdditionalServerOptions = append([]grpc.ServerOption{
+		grpc.Creds(config.Credentials.NewGRPCCredentials()), // It replaces those of ClientTLSInfo.
 		grpc.StaticConnWindowSize(metadata.FlowControlWindowSize), grpc.StaticStreamWindowSize(metadata.FlowControlWindowSize),
 		grpc.ChainStreamInterceptor(newWatchBatcher(rate.NewLimiter(unbatchedResponsesPerSecond, unbatchedResponsesPerSecond))),
 	}, config.Interceptors...)
@@ -111,10 +117,17 @@ func Start(config Config) (*embed.Etcd, error) {
 	return server, nil
 }
 
+func (c *Config) openCredentials() (err error) {
+	if files := c.Certificate; c.Credentials == nil {
+		c.Credentials, err = pki.OpenCredentials(pki.Identity{Role: topology.RoleControl, Name: c.Name}, func() pki.Files { return files })
+	}
+	return err
+}
+
 func buildURLs(address string) []url.URL { return []url.URL{{Scheme: "https", Host: address}} }
 
 func buildTLSInfo(config Config) (client, peer transport.TLSInfo, _ error) {
-	certificate, err := convertCertificate(config.Certificate, config.DataDirectory)
+	certificate, err := linkCertificate(config.Credentials.GetFiles(), config.DataDirectory)
 	client = transport.TLSInfo{
 		CertFile:       certificate.Certificate,
 		KeyFile:        certificate.Key,

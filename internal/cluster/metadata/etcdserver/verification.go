@@ -25,7 +25,7 @@ const reportDelay = time.Second
 
 // verifyData returns once the member's log contains every confirmed change.
 func (m *Member) verifyData(ctx context.Context) error {
-	reports, err := m.witnesses.serveWhileWaiting(m.config.ClientListen, m.tlsConfig)
+	reports, err := m.witnesses.serveWhileWaiting(m.config.ClientListen, m.config.Credentials.NewGRPCCredentials())
 	if err != nil {
 		return err
 	}

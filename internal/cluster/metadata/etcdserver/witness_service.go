@@ -2,7 +2,6 @@ package etcdserver
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -78,13 +77,17 @@ func (s *witnessService) register(server *grpc.Server) {
 func newReportHandler(answerReport func(context.Context, witness.Report) (witness.Record, error)) grpc.MethodHandler {
 	return func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		client, _ := peer.FromContext(ctx)
-		if role := pki.ParseRole(client.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0]); role != topology.RoleOrigin {
-			return nil, status.Errorf(codes.PermissionDenied, "the role is %q, and only origins are witnesses", role)
+		identity := pki.ParseIdentity(client.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0])
+		if identity.Role != topology.RoleOrigin {
+			return nil, status.Errorf(codes.PermissionDenied, "the role is %q, and only origins are witnesses", identity.Role)
 		}
 		var request wrapperspb.BytesValue
 		var report witness.Report
 		if decode(&request) != nil || len(request.Value) > maxReportSize || json.Unmarshal(request.Value, &report) != nil || !topology.IsValidLabel(report.Name) {
 			return nil, status.Errorf(codes.InvalidArgument, "expected a witness report of at most %d bytes with a valid name", maxReportSize)
+		}
+		if err := identity.AuthorizeName(report.Name); err != nil {
+			return nil, status.Error(codes.PermissionDenied, err.Error())
 		}
 		record, err := answerReport(ctx, report)
 		if err != nil {
@@ -96,12 +99,12 @@ func newReportHandler(answerReport func(context.Context, witness.Report) (witnes
 }
 
 // serveWhileWaiting collects reports at the address of etcd's clients, until etcd takes it over.
-func (s *witnessService) serveWhileWaiting(address string, tlsConfig *tls.Config) (*grpc.Server, error) {
+func (s *witnessService) serveWhileWaiting(address string, transportCredentials credentials.TransportCredentials) (*grpc.Server, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("listen for etcd's clients: %w", err)
 	}
-	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(tlsConfig)), grpc.ConnectionTimeout(statusTimeout),
+	server := grpc.NewServer(grpc.Creds(transportCredentials), grpc.ConnectionTimeout(statusTimeout),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
 		grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
 			return status.Error(codes.Unavailable, "the etcd member is verifying its data")

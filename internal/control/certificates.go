@@ -1,0 +1,66 @@
+package control
+
+import (
+	"context"
+	"net/http"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/control/admin"
+)
+
+func (a *API) listRevokedCertificates(request *http.Request, _ noBody) (admin.RevokedCertificateList, error) {
+	revocations, err := a.readRevocations(request.Context())
+	return admin.RevokedCertificateList{Revocations: append([]pki.Revocation{}, revocations...)}, err
+}
+
+func (a *API) readRevocations(ctx context.Context) (revocations []pki.Revocation, err error) {
+	entries, err := metadata.NewRevokedCertificates(a.Channels.GetClient()).List(ctx)
+	for _, entry := range entries {
+		revocations = append(revocations, entry.Value)
+	}
+	return revocations, err
+}
+
+func (a *API) revokeCertificate(request *http.Request, body admin.CertificateRevocation) (noBody, error) {
+	request, cancel := withResponseDeadline(request)
+	defer cancel()
+	chain, err := pki.ParseChain([]byte(body.Certificate))
+	if err == nil { // The dates of another authority's certificate say nothing about this cluster's.
+		err = a.VerifyChain(chain)
+	}
+	if err != nil {
+		return noBody{}, newError(http.StatusBadRequest, "certificate is not a node certificate of this cluster: %v", err)
+	}
+	revocation := pki.NewRevocation(chain[0])
+	if err := revocation.Validate(); err != nil {
+		return noBody{}, newError(http.StatusBadRequest, "certificate: %v", err)
+	}
+	isRevoked := func(node admin.Node) bool {
+		report := a.GetReport(node.Name)
+		return node.Role == revocation.Role && report != nil && report.HasSharedCertificate == (revocation.Name == "") &&
+			revocation.AuthorizeName(node.Name) == nil && !report.CertificateNotBefore.After(revocation.NotBefore)
+	}
+	excludedNames := map[string]bool{}
+	for _, node := range a.describeNodes().Nodes {
+		if isRevoked(node) && revocation.Name == "" && !body.IsForced {
+			return noBody{}, newError(http.StatusConflict, "the node %q runs with that shared certificate; give it one of its own, or set force to disconnect it", node.Name)
+		}
+		// A node that is down and has that name may be the reason for the revocation.
+		excludedNames[node.Name] = isRevoked(node) || node.Name == revocation.Name && a.GetReport(node.Name) == nil
+	}
+	revision, err := metadata.NewRevokedCertificates(a.Channels.GetClient()).AddRevocation(request.Context(), revocation)
+	if err != nil {
+		return noBody{}, err
+	}
+	return noBody{}, a.waitForNodeCaches(request.Context(), revision, func(node admin.Node) bool { return !excludedNames[node.Name] })
+}
+
+func (a *API) restoreRevocations(ctx context.Context, revocations []pki.Revocation) error {
+	for _, revocation := range revocations {
+		if _, err := metadata.NewRevokedCertificates(a.Channels.GetClient()).AddRevocation(ctx, revocation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
