@@ -38,7 +38,8 @@ func TestKnownIssueDrainOfAWriterDelaysAPart(t *testing.T) {
 	harness.WatchForKnownIssue(t, "PROMISE-264", harness.DescribeViolation(longestInterval > 400*time.Millisecond, "parts were %v apart, expected at most 400ms", longestInterval))
 }
 
-func TestKnownIssueSRTHostMissesARestartOfItsNode(t *testing.T) {
+//ci:extended the host must leave within a time limit
+func TestSRTHostNoticesARestartOfItsNode(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleIngest: 1}})
 	node, key := cluster.FindNode("ingest-1"), strings.TrimSpace(harness.RunChannelCommand(t, cluster, "create", "shop"))
@@ -47,6 +48,8 @@ func TestKnownIssueSRTHostMissesARestartOfItsNode(t *testing.T) {
 	node.Kill()
 	require.NoError(t, node.Start())
 	require.NoError(t, node.WaitUntilHealthy(t.Context()))
-	time.Sleep(3 * time.Second)
-	harness.ExpectKnownIssue(t, "PROMISE-263", harness.DescribeViolation(!host.HasExited(), "the host still uses its old connection 3 s after the node's return"))
+	returnTime := time.Now()
+	harness.WaitUntil(t, "the exit of ffmpeg", host.HasExited)
+	t.Logf("ffmpeg left %v after the node's return", time.Since(returnTime))
+	require.Less(t, time.Since(returnTime), 1500*time.Millisecond)
 }

@@ -39,6 +39,10 @@ type Listener struct {
 	conns        sync.Map
 	handleCaller func(*Conn)
 
+	// startTime is when Serve was called.
+	startTime time.Time
+	orphans   orphanTracker
+
 	floodingAddresses, floodingPorts floodSockets
 	// floodMutex limits the readers of those sockets to about one core together.
 	floodMutex sync.Mutex
@@ -86,7 +90,7 @@ func (l *Listener) Close() {
 // Serve receives packets until the listener is interrupted or closed. It calls handleCaller, concurrently, for each caller,
 // which must be accepted or rejected, and closed. handleCaller must not block.
 func (l *Listener) Serve(handleCaller func(*Conn)) {
-	l.handleCaller = handleCaller
+	l.handleCaller, l.startTime = handleCaller, time.Now()
 	datagram, controlMessage := make([]byte, maxDatagramSize), ipv6.NewControlMessage(ipv6.FlagDst)
 	for sampler := new(floodSampler); ; {
 		size, controlSize, _, address, err := l.socket.ReadMsgUDPAddrPort(datagram, controlMessage)
@@ -113,6 +117,8 @@ func (l *Listener) handleDatagram(datagram []byte, sender peer) (isConnected boo
 		default: // The connection requests it again.
 		}
 		return true
+	} else if !isKnown {
+		l.shutDownOrphan(header, sender)
 	}
 	return false
 }
