@@ -5,8 +5,12 @@ package watch
 import (
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -87,4 +91,45 @@ func TestBuiltPlayerHasItsDocumentedInterface(t *testing.T) {
 	assert.Subset(t, harness.EvaluateScript[[]string](t, page, "Object.getOwnPropertyNames(playback.__proto__.__proto__)"), []string{
 		"load", "prefetch", "seek", "returnToLive", "getRecording", "getPastCues", "setMaxBitrate", "setPaused", "destroy",
 	})
+}
+
+//ci:cores 2
+func TestEmbeddedPlayerSendsCookiesOnlyWithCredentials(t *testing.T) {
+	t.Parallel()
+	pageServer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		http.SetCookie(writer, &http.Cookie{Name: "session", Value: "1"})
+		_, _ = io.WriteString(writer, `<!doctype html><video id="video" muted></video>`)
+	}))
+	t.Cleanup(pageServer.Close)
+	cluster := harness.StartCluster(t, launcher.Config{
+		NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleEdge: 1},
+		NodeFlags:  launcher.NodeFlags{topology.RoleEdge: {"--cors-origins=" + pageServer.URL}},
+	})
+	startHostWithoutDeals(t, cluster, "shop")
+	edgeURL, err := url.Parse(cluster.FindNode("edge-1").URL)
+	require.NoError(t, err)
+	var refusalCount atomic.Int64
+	proxy := httputil.NewSingleHostReverseProxy(edgeURL)
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, err := request.Cookie("session"); err != nil {
+			refusalCount.Add(1)
+			writer.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(gateway.Close)
+	page := harness.OpenPage(t, pageServer.URL)
+	startPlayer := func(options string) {
+		require.NoError(t, page.Evaluate(t.Context(), fmt.Sprintf(`import("%s/player/player.js").then(({ Player }) => {
+			globalThis.playback?.destroy();
+			(globalThis.playback = new Player(video, %s)).load("%s/live/shop/index.m3u8");
+		})`, cluster.PlaybackURL, options, gateway.URL), nil))
+	}
+	startPlayer("{ withCredentials: true, maxBitrate: 1 }")
+	harness.WaitForLivePicture(t, page)
+	require.Zero(t, refusalCount.Load())
+	startPlayer("{}")
+	harness.WaitUntil(t, "a request without the cookie", func() bool { return refusalCount.Load() > 0 })
 }

@@ -68,7 +68,8 @@ export class FetchDriver implements Driver {
 
   async #receiveResponse({ id, kind, url, isPrefetch }: CoreRequest, socket: Socket, signal: AbortSignal): Promise<void> {
     const isMedia = kind === "init" || kind === "part";
-    const response = await (isMedia ? socket.fetch(this.#observer.applyToken(url), { ...requestOptions, signal }) : this.#observer.fetchPlaylist(url, signal, isPrefetch, socket.fetch));
+    const response = await (isMedia ? socket.fetch(this.#observer.applyToken(url), { ...requestOptions, signal, credentials: this.#observer.getCredentials(url) })
+      : this.#observer.fetchPlaylist(url, signal, isPrefetch, socket.fetch));
     signal.throwIfAborted();
     socket.recordReceipt();
     const reportHeader = () => this.core.handleResponse(id, response.status, response.headers);

@@ -125,7 +125,7 @@ export class NativePlayback implements Playback {
   }
 
   async #fetchTrackLayout(mapURI: string, signal: AbortSignal): Promise<string> {
-    const response = checkStatus(await fetch(new URL(mapURI, this.#playlistURL).href, { ...requestOptions, signal }));
+    const response = checkStatus(await fetch(new URL(mapURI, this.#playlistURL).href, { ...requestOptions, signal, credentials: this.#observer.getCredentials(this.#playlistURL) }));
     return readTrackLayout(new Uint8Array(await response.arrayBuffer()));
   }
 

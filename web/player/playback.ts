@@ -37,6 +37,7 @@ export interface PlaybackObserver {
   fetchPlaylist(url: string, signal: AbortSignal, isPrefetch?: boolean, sendRequest?: Fetch): Promise<Response>;
   /** Returns url with the newest playback token. fetchPlaylist does that itself. */
   applyToken(url: string): string;
+  getCredentials(url: string): RequestCredentials;
   /** Reports that an edge has delivered media bytes of the channel that is playing. */
   handleDelivery(): void;
 }

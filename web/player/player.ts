@@ -16,6 +16,8 @@ import type { State, Status } from "./status.js";
 export interface PlayerOptions {
   /** In bit/s, for a small screen or a data saver. */
   maxBitrate?: number;
+  /** Sends cookies to routers and edges of other origins, which need --cors-origins. A CDN's shared URLs get none. */
+  withCredentials?: boolean;
 }
 
 const updateIntervalMs = 25;
@@ -28,6 +30,8 @@ const maxRestartDelayMs = 20000;
 const minStallMs = 200;
 /** It matches the last /live/{channel}/ or /replay/{channel}/ of a path, with the token before it. */
 const channelPathPattern = /(?:\/t\/[^/]+)?((?:\/long-hold)?\/(?:live|replay)\/([^/?]+)\/)(?![^?]*\/(?:live|replay)\/)/;
+
+const cdnPathPattern = /\/cdn\/(private|\d+)\//;
 
 function resolveURL(reference: string): string {
   const url = new URL(reference, location.href);
@@ -47,6 +51,7 @@ export abstract class PlayerBase extends EventTarget {
   /** It ends the wait of a seek that a later command has replaced. */
   #pendingSeek = new AbortController();
   #maxBitrate = 0;
+  #withCredentials;
   #activity;
   #reporter = new Reporter();
   #lifetime = new AbortController();
@@ -85,7 +90,9 @@ export abstract class PlayerBase extends EventTarget {
   constructor(video: HTMLVideoElement, options: PlayerOptions = {}) {
     super();
     const { signal } = this.#lifetime;
+    this.#withCredentials = Boolean(options.withCredentials);
     const observer: PlaybackObserver = {
+      getCredentials: this.#getCredentials,
       fetchPlaylist: this.#fetchPlaylist, applyToken: this.#applyToken, handleDelivery: () => (this.#deliveryTime = performance.now()),
     };
     this.#video = video;
@@ -212,7 +219,7 @@ export abstract class PlayerBase extends EventTarget {
   }
 
   #describeRecordingSource(broadcastID = this.#isReplay() ? this.#replay!.recording.broadcastID : undefined): RecordingSource {
-    return { liveURL: this.#url, applyToken: this.#applyToken, broadcastID, server: this.#playback.getStatus().server };
+    return { liveURL: this.#url, applyToken: this.#applyToken, getCredentials: this.#getCredentials, broadcastID, server: this.#playback.getStatus().server };
   }
 
   async #loadReplay(): Promise<Replay> {
@@ -237,13 +244,17 @@ export abstract class PlayerBase extends EventTarget {
 
   /** Gives the newest token to a URL of the current channel. A CDN's URL has a signature instead, which a router renews when it is refused. */
   #applyToken = (url: string): string => this.#tokenPrefix && url.replace(channelPathPattern, (path, channelPath, name) =>
-    (this.#url.includes(`/live/${name}/index.m3u8`) && !/\/cdn\/(private|\d+)\//.test(url) ? this.#tokenPrefix + channelPath : path)) || url;
+    (this.#url.includes(`/live/${name}/index.m3u8`) && !cdnPathPattern.test(url) ? this.#tokenPrefix + channelPath : path)) || url;
+
+  /** A CDN's responses allow any origin, which a browser accepts only without credentials. */
+  #getCredentials = (url: string): RequestCredentials => (this.#withCredentials && !cdnPathPattern.test(url) ? "include" : "same-origin");
 
   /** A prefetch is no viewing: it has no report, and its refusal changes no state. */
-  #fetchPlaylist = async (url: string, signal: AbortSignal, isPrefetch = false, sendRequest?: Fetch): Promise<Response> => {
+  #fetchPlaylist = async (url: string, signal: AbortSignal, isPrefetch = false, sendRequest: Fetch = fetch): Promise<Response> => {
     url = this.#applyToken(url);
     const isRouter = url.split("?")[0] === this.#url.split("?")[0];
-    const response = await this.#reporter.fetchPlaylist(url, signal, isPrefetch, isRouter, sendRequest);
+    const response = await this.#reporter.fetchPlaylist(url, signal, isPrefetch, isRouter,
+      (reportURL, options) => sendRequest(reportURL, { ...options, credentials: this.#getCredentials(url) }));
     if (response.status === 200 && !isPrefetch) this.#hasBroadcast = true;
     if (!isPrefetch && !signal.aborted) this.#followStream(new URL(url).searchParams.get("stream"));
     // The refusal of a token that has been replaced meanwhile is one failed request.

@@ -80,6 +80,7 @@ export class SocketPool {
   }
 
   #fetchInFrame: Fetch = async (url, options) => {
+    if (options.credentials === "include") return fetch(url, options); // The frame has none of the page's cookies.
     // The embedder may have removed the frame, and then its fetch fails.
     if (!this.#frameFetch || this.#frameWindow?.closed) this.#frameFetch = this.#openFrame();
     return (await this.#frameFetch)(url, options);

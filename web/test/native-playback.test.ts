@@ -30,7 +30,7 @@ for (const [segmentStarts, isWebKit, expectedSource, extraVariant = ""] of [
     const fetchPlaylist = async (url: string) =>
       ({ ok: true, url, headers: new Map(), text: async () => (url === routerURL ? multivariant + extraVariant : renderPlaylist(segmentStarts.split(" "))) }) as unknown as Response;
     const fetchInitSection = context.mock.method(globalThis, "fetch", async () => ({ ok: true, arrayBuffer: async () => new ArrayBuffer(0) }));
-    const playback = new NativePlayback(video as unknown as HTMLVideoElement, { fetchPlaylist, applyToken: String, handleDelivery() {} });
+    const playback = new NativePlayback(video as unknown as HTMLVideoElement, { fetchPlaylist, applyToken: String, getCredentials: () => "same-origin" as const, handleDelivery() {} });
     playback.load(routerURL);
     playback.update();
     await setImmediate();
@@ -49,7 +49,7 @@ test("a start that can have missed its keyframe is repeated twice before its err
     ({ ok: true, url, headers: new Map(), text: async () => (url === routerURL ? multivariant : renderPlaylist(["keyframe", "dependent", "dependent"])) }) as unknown as Response;
   context.mock.method(globalThis, "fetch", async () => ({ ok: true, arrayBuffer: async () => new ArrayBuffer(0) }));
   context.mock.method(performance, "now", () => timeMs);
-  const playback = new NativePlayback(video as unknown as HTMLVideoElement, { fetchPlaylist, applyToken: String, handleDelivery() {} });
+  const playback = new NativePlayback(video as unknown as HTMLVideoElement, { fetchPlaylist, applyToken: String, getCredentials: () => "same-origin" as const, handleDelivery() {} });
   playback.load(routerURL);
   for (; timeMs < 5000 && !playback.getStatus().error; timeMs += 500) {
     playback.update();
@@ -65,7 +65,7 @@ test("the live date includes the delay from the writer to the edge", async (cont
     const fetchPlaylist = async (url: string) => ({
       ok: true, url, headers: new Map([["Server-Timing", serverTiming]]), text: async () => (url === routerURL ? multivariant : renderPlaylist(["keyframe"])),
     }) as unknown as Response;
-    const playback = new NativePlayback({ currentTime: 0, seekable: { length: 0 } } as HTMLVideoElement, { fetchPlaylist, applyToken: String, handleDelivery() {} });
+    const playback = new NativePlayback({ currentTime: 0, seekable: { length: 0 } } as HTMLVideoElement, { fetchPlaylist, applyToken: String, getCredentials: () => "same-origin" as const, handleDelivery() {} });
     playback.load(routerURL);
     playback.update();
     await setImmediate();

@@ -47,6 +47,7 @@ export interface RecordingSource {
   liveURL: string;
   /** Returns a URL with the newest playback token. */
   applyToken(url: string): string;
+  getCredentials(url: string): RequestCredentials;
   /** The default is the newest. */
   broadcastID?: string;
   /** The origin of an edge that the browser is connected to, or "". A router prefers it, which saves a handshake. */
@@ -68,14 +69,14 @@ export async function sleep(delayMs: number, signal: AbortSignal): Promise<void>
 }
 
 /** Makes one request, and passes each piece of the body to handleChunk. */
-async function fetchBody(url: string, signal: AbortSignal, handleChunk: (chunk: Uint8Array<ArrayBuffer>) => void, cache?: RequestCache): Promise<void> {
+async function fetchBody(url: string, signal: AbortSignal, handleChunk: (chunk: Uint8Array<ArrayBuffer>) => void, options: RequestInit): Promise<void> {
   const request = new AbortController();
   const abortRequest = () => request.abort();
   let timer = setTimeout(abortRequest, silenceTimeoutMs);
   signal.throwIfAborted();
   signal.addEventListener("abort", abortRequest);
   try {
-    const response = await fetch(url, { cache, referrerPolicy: "no-referrer", signal: request.signal });
+    const response = await fetch(url, { ...options, referrerPolicy: "no-referrer", signal: request.signal });
     if (!response.ok) throw new (response.status < 500 ? RefusalError : Error)((await response.text()).trim());
     for (const reader = response.body!.getReader(); ;) {
       const { value } = await reader.read();
@@ -92,10 +93,10 @@ async function fetchBody(url: string, signal: AbortSignal, handleChunk: (chunk: 
   }
 }
 
-async function fetchText(url: string, signal: AbortSignal): Promise<string> {
+async function fetchText(url: string, signal: AbortSignal, credentials: RequestCredentials): Promise<string> {
   const decoder = new TextDecoder();
   let text = "";
-  await fetchBody(url, signal, (chunk) => (text += decoder.decode(chunk, { stream: true })), "no-store");
+  await fetchBody(url, signal, (chunk) => (text += decoder.decode(chunk, { stream: true })), { cache: "no-store", credentials });
   return text;
 }
 
@@ -108,9 +109,11 @@ export class Recording {
   /** It is "" once the router has been asked for it. */
   #preferredServer: string;
   #applyToken: RecordingSource["applyToken"];
+  #getCredentials: RecordingSource["getCredentials"];
 
-  constructor({ liveURL, applyToken, broadcastID = "latest", server }: RecordingSource) {
+  constructor({ liveURL, applyToken, getCredentials, broadcastID = "latest", server }: RecordingSource) {
     [this.liveURL, this.broadcastID, this.#preferredServer, this.#applyToken] = [liveURL, broadcastID, server, applyToken];
+    this.#getCredentials = getCredentials;
   }
 
   /** index.m3u8 on a router. */
@@ -152,12 +155,12 @@ export class Recording {
         if (newSize <= 0) return;
         deliveredSize = receivedSize;
         handleChunk(chunk.subarray(-newSize));
-      });
+      }, { credentials: this.#getCredentials(directory) });
     });
   }
 
   #fetchDocument<Document>(name: string, signal: AbortSignal): Promise<Document> {
-    return this.#tryEdges(signal, async (directory) => JSON.parse(await fetchText(directory + name, signal)));
+    return this.#tryEdges(signal, async (directory) => JSON.parse(await fetchText(directory + name, signal, this.#getCredentials(directory))));
   }
 
   /** Moves to the next edge after each failure, and then asks the router again. It fails only with signal or a RefusalError. */
@@ -180,7 +183,7 @@ export class Recording {
     const url = new URL(this.playlistURL);
     if (this.#preferredServer) url.searchParams.set("from", this.#preferredServer);
     this.#preferredServer = "";
-    const { edges } = parseMultivariant(await fetchText(url.href, signal), url.href);
+    const { edges } = parseMultivariant(await fetchText(url.href, signal, this.#getCredentials(url.href)), url.href);
     this.#directories = edges.map(({ server, directory }) => server + directory);
     this.broadcastID = this.directory.split("/").at(-2)!;
     return this.directory;
