@@ -90,11 +90,22 @@ func (t *tree) requestRungs(now time.Duration, state *channel, rungs media.RungS
 	t.updateLiveRungs(now, state)
 	startIndex, _ := state.window.Search(start)
 	var duration int64
-	for index := startIndex; index < len(state.window) && duration < backfillDuration; index++ {
+	endIndex := state.findPrefetchEnd(startIndex)
+	for index := startIndex; index < endIndex && duration < backfillDuration; index++ {
 		state.addFetch(state.window[index], rungs&^state.getShedRungs())
 		duration += state.window[index].Duration
 	}
 	state.fetchPayload(rungs, start)
+}
+
+// findPrefetchEnd returns the index before which the records from startIndex on may be fetched unasked. Behind a far link, media that is
+// older than players start gets only the rest of its segment, because a lane delivers in order and later requests would wait for it.
+func (c *channel) findPrefetchEnd(startIndex int) int {
+	if c.upstream.pathRoundTrip == 0 || startIndex == len(c.window) || c.lastPlayed.IsBefore(c.window[startIndex].Position) {
+		return len(c.window)
+	}
+	endIndex, _ := c.window.Search(media.Position{Sequence: c.window[startIndex].Sequence + 1})
+	return endIndex
 }
 
 // fetchPayload fetches what the window lacks of rungs in one record, ahead of prefetches, and takes no lease.

@@ -330,3 +330,15 @@ func TestShedRungIsListedAgainOnlyWithItsNewestPayloads(t *testing.T) {
 		require.True(t, record.HasPayload(), record.Position)
 	}
 }
+
+func TestRequestForOldMediaFetchesOnlyItsSegmentOverAFarLink(t *testing.T) {
+	s := startFarNodes(t, 1, 1, 1, 250*time.Millisecond)
+	edge := s.nodes["edge-000"]
+	state := edge.watchChannel()
+	s.runFor(15 * time.Second)
+	old := state.window[len(state.window)-60].Sequence
+	edge.tree.requestRungs(s.now, state, upperRung, media.Position{Sequence: old})
+	s.runFor(time.Second)
+	require.False(t, state.window.FindRecord(media.Position{Sequence: old, Part: 4}).MissingRungs().Contains(1))
+	require.True(t, state.window.FindRecord(media.Position{Sequence: old + 1}).MissingRungs().Contains(1))
+}
