@@ -4,6 +4,7 @@ package delivery
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"vaselka/internal/lab/faults/chaos"
 	"vaselka/internal/lab/faults/namespace"
 	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/node/launcher"
 )
 
@@ -74,10 +76,11 @@ func dropPackets(t *testing.T, nodes []*launcher.Node, match string) {
 const watchFramesScript = `(() => {
 	const video = document.querySelector("video");
 	let lastTime = performance.now();
-	globalThis.longestFreezeMs = 0;
+	globalThis.longestFreezeMs = globalThis.frameCount = 0;
 	const observe = () => {
 		longestFreezeMs = Math.max(longestFreezeMs, performance.now() - lastTime);
 		lastTime = performance.now();
+		frameCount++;
 		video.requestVideoFrameCallback(observe);
 	};
 	observe();
@@ -107,12 +110,18 @@ func TestBrowsersPlayElsewhereWhenTheirRegionIsLost(t *testing.T) {
 			}
 			faultTime := time.Now()
 			injectFault(t, nodes)
-			harness.WaitForScript(t, watchPage, fmt.Sprintf("playback.getStatus().captureDate > %d", faultTime.Add(5*time.Second).UnixMilli()))
-			freezeMs := harness.EvaluateScript[float64](t, watchPage, "longestFreezeMs")
-			t.Logf("the watch page had no new frame for %.0f ms", freezeMs)
+			freezeMs := measureFreeze(t, watchPage, "playback.getStatus().captureDate", faultTime)
 			assert.Less(t, freezeMs, 3000.0)
-			harness.WaitForScript(t, stockPage, fmt.Sprintf("playback.getCaptureTime() > %d", faultTime.Add(5*time.Second).UnixMilli()))
-			t.Logf("hls.js had no new frame for %.0f ms", harness.EvaluateScript[float64](t, stockPage, "longestFreezeMs"))
+			t.Logf("the watch page had no new frame for %.0f ms, and hls.js for %.0f ms", freezeMs, measureFreeze(t, stockPage, "playback.getCaptureTime()", faultTime))
+			edgeURL := harness.EvaluateScript[string](t, watchPage, "playback.getStatus().edge")
+			assert.False(t, slices.ContainsFunc(nodes, func(node *launcher.Node) bool { return node.URL == edgeURL }), edgeURL)
 		})
 	}
+}
+
+// measureFreeze returns longestFreezeMs once the page has displayed a second of frames that were captured well after faultTime.
+func measureFreeze(t *testing.T, page *browser.Browser, captureTimeScript string, faultTime time.Time) float64 {
+	harness.WaitForScript(t, page, fmt.Sprintf("%s > %d", captureTimeScript, faultTime.Add(5*time.Second).UnixMilli()))
+	harness.WaitForScript(t, page, fmt.Sprintf("frameCount > %d", harness.EvaluateScript[int](t, page, "frameCount")+encoder.DefaultFrameRate))
+	return harness.EvaluateScript[float64](t, page, "longestFreezeMs")
 }
