@@ -45,6 +45,7 @@ func (r *Recording) visitFields(f *codec.Fields) {
 	codec.Uint(f, 7, &r.thinnedEndNumber)
 	f.Bool(8, &r.isStartOpen)
 	codec.Uint(f, 9, &r.expiredEndSequence)
+	codec.List(f, 14, &r.revisionPages, (*pageReference).visitFields)
 }
 
 func (s *Summary) visitFields(f *codec.Fields) {

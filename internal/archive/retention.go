@@ -49,7 +49,7 @@ func (r *Recording) Delete(ctx context.Context) error {
 			return ErrOpen
 		}
 		next.expire()
-		next.IsDeleted, next.cuePages, next.root.cues = true, nil, nil
+		next.IsDeleted, next.cuePages, next.revisionPages, next.root.cues = true, nil, nil, nil
 		return nil
 	}); err != nil {
 		return err

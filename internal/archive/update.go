@@ -85,15 +85,18 @@ func (r *Recording) shrinkRoot(ctx context.Context) error {
 			}
 		}
 	}
-	return r.moveEndedCues(ctx)
+	if err := r.moveEndedCues(ctx, true); err != nil {
+		return err
+	}
+	return r.moveEndedCues(ctx, false)
 }
 
-// moveEndedCues leaves in the root the cues that new records still carry.
-func (r *Recording) moveEndedCues(ctx context.Context) error {
+// moveEndedCues leaves in the root the cues that new records still carry. It moves either intermediate revisions or the others.
+func (r *Recording) moveEndedCues(ctx context.Context, movesIntermediate bool) error {
 	var recent, ended []media.Cue
 	endedSize := 0
 	for _, cue := range r.root.cues {
-		if r.EndDate.Sub(cue.EffectiveEndDate()) < 2*media.Retention {
+		if r.EndDate.Sub(cue.EffectiveEndDate()) < 2*media.Retention || isIntermediate(&cue) != movesIntermediate {
 			recent = append(recent, cue)
 		} else {
 			const encodingOverhead = 32
@@ -105,6 +108,15 @@ func (r *Recording) moveEndedCues(ctx context.Context) error {
 	}
 	object, err := r.archive.writePage(ctx, r.ID, &page{cues: ended})
 	r.root.cues, r.cuePages = recent, append(r.cuePages, uint64(object))
+	if movesIntermediate {
+		dates := span{startDate: ended[0].StartDate}
+		for _, cue := range ended {
+			if dates.endDate = selectLater(dates.endDate, cue.EndDate); cue.StartDate.Before(dates.startDate) {
+				dates.startDate = cue.StartDate
+			}
+		}
+		r.revisionPages = append(slices.Clip(r.revisionPages), pageReference{object: object, span: dates})
+	}
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"vaselka/internal/control/admin"
@@ -13,6 +14,9 @@ import (
 
 // minWitnessTimeout remains for etcd's witnesses after a change that has used up confirmationTimeout, as a restore can.
 const minWitnessTimeout = time.Second
+
+// witnessRoundInterval is the least time between two confirmations for cues.
+const witnessRoundInterval = 20 * time.Millisecond
 
 // EtcdMember is this node's etcdserver.Member.
 type EtcdMember interface {
@@ -33,7 +37,11 @@ func (a *API) confirmOutcome(request *http.Request, route route, startedAt time.
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), max(minWitnessTimeout, confirmationTimeout-time.Since(startedAt)))
 	defer cancel()
-	cause := a.EtcdMember.ConfirmChanges(ctx)
+	confirmChanges := a.EtcdMember.ConfirmChanges
+	if route.scope == admin.ScopeCues {
+		confirmChanges = a.confirmCueChanges
+	}
+	cause := confirmChanges(ctx)
 	if cause == nil {
 		return result, err
 	}
@@ -42,6 +50,47 @@ func (a *API) confirmOutcome(request *http.Request, route route, startedAt time.
 		return pendingResult, newPendingError("the change is recorded, but %v", cause)
 	}
 	return nil, fmt.Errorf("the outcome is not confirmed: %w", cause)
+}
+
+// witnessRounds lets the changes of cues share confirmations, of which each costs etcd's quorum two round trips.
+type witnessRounds struct {
+	mutex sync.Mutex
+	// next has not started yet, or is nil.
+	next          *witnessRound
+	lastStartTime time.Time
+}
+
+// witnessRound sets err, and then closes done.
+type witnessRound struct {
+	err  error
+	done chan struct{}
+}
+
+// confirmCueChanges is EtcdMember.ConfirmChanges through a round that starts after the call. Rounds may overlap, so a slow one delays no other.
+func (a *API) confirmCueChanges(ctx context.Context) error {
+	rounds := &a.witnessRounds
+	rounds.mutex.Lock()
+	round := rounds.next
+	if round == nil {
+		round = &witnessRound{done: make(chan struct{})}
+		rounds.next = round
+		time.AfterFunc(time.Until(rounds.lastStartTime.Add(witnessRoundInterval)), func() {
+			rounds.mutex.Lock()
+			rounds.next, rounds.lastStartTime = nil, time.Now()
+			rounds.mutex.Unlock()
+			ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
+			defer cancel()
+			round.err = a.EtcdMember.ConfirmChanges(ctx)
+			close(round.done)
+		})
+	}
+	rounds.mutex.Unlock()
+	select {
+	case <-round.done:
+		return round.err
+	case <-ctx.Done():
+		return errors.New("etcd's quorum or its witnesses have not confirmed it in time")
+	}
 }
 
 func markPending(result any) (_ any, canBePending bool) {

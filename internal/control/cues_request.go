@@ -32,25 +32,35 @@ func (a *API) sendCueRequest(request *http.Request, command *packager.CueCommand
 	exchange := &cueExchange{API: a, arrivalTime: time.Now()}
 	request, cancel := withResponseDeadline(request)
 	defer cancel()
+	// An auction's updates need no read of etcd. The writer checks the channel's ID, and only ErrNotLive can mean that the cache is stale.
+	cached := a.Channels.Cached(request.PathValue("name"))
+	if command != nil && command.Action == packager.CueUpdate && a.state(cached).IsLive() {
+		if cues, err := exchange.run(request.Context(), cached, command); !errors.Is(err, origin.ErrNotLive) || exchange.wasSent {
+			return cues, err
+		}
+	}
 	channel, err := a.findChannel(request)
 	if err != nil {
 		return nil, err
 	}
-	ctx := request.Context()
-	exchange.request = origin.CueRequest{Channel: channel.Key, ChannelID: channel.Value.ID, Command: command}
+	return exchange.run(request.Context(), channel, command)
+}
+
+func (e *cueExchange) run(ctx context.Context, channel channelEntry, command *packager.CueCommand) ([]media.Cue, error) {
+	e.request = origin.CueRequest{Channel: channel.Key, ChannelID: channel.Value.ID, Command: command}
 	if command != nil {
-		command.KnownRevision = exchange.findKnownRevision()
+		command.KnownRevision = e.findKnownRevision()
 	}
-	err = a.repeatUntilRecorded(ctx, channel.Key, exchange.send)
-	switch isRefused := exchange.refusal != nil; {
+	err := e.repeatUntilRecorded(ctx, channel.Key, e.send)
+	switch isRefused := e.refusal != nil; {
 	case isRefused && admin.IsPending(err) && command.Action != packager.CueEnd:
-		return nil, fmt.Errorf("etcd has not recorded the change that causes this answer, so it is not final: %s", exchange.refusal.Error())
+		return nil, fmt.Errorf("etcd has not recorded the change that causes this answer, so it is not final: %s", e.refusal.Error())
 	case isRefused:
-		return nil, cmp.Or(err, exchange.refusal)
+		return nil, cmp.Or(err, e.refusal)
 	case err == nil && command != nil:
-		err = a.recordCueID(ctx, exchange.formatCueKey(exchange.request.BroadcastID))
+		err = e.recordCueID(ctx, e.formatCueKey(e.request.BroadcastID))
 	}
-	return exchange.cues, err
+	return e.cues, err
 }
 
 func (e *cueExchange) formatCueKey(broadcastID media.TimelineID) string {

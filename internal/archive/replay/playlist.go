@@ -75,13 +75,12 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 	}
 	key := playlistKey{getStateKey(recording), listed, rung.Name, request.isInBand, request.AcceptsGzip}
 	return s.loadResponse(ctx, key, func(ctx context.Context) ([]httpserver.Field, []byte, error) {
-		cues, err := s.listCues(ctx, recording)
 		// A gap is listed once media follows it, except for ffmpeg, which gives up on a playlist that does not grow.
-		if err == nil && (listed.isFinal || !request.isInBand) {
-			listed.endNumber, err = trimFinalGaps(ctx, recording, listed.firstNumber, listed.endNumber)
-		}
-		if err != nil {
-			return nil, nil, err
+		if listed.isFinal || !request.isInBand {
+			var err error
+			if listed.endNumber, err = trimFinalGaps(ctx, recording, listed.firstNumber, listed.endNumber); err != nil {
+				return nil, nil, err
+			}
 		}
 		writer := playlistWriter{rung: rung, allowsInBand: request.isInBand}
 		for segment, err := range recording.Segments(ctx, listed.firstNumber, listed.endNumber) {
@@ -92,6 +91,10 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 				writer.appendHead(recording, segment, listed.isFinal)
 			}
 			writer.appendSegment(segment)
+		}
+		cues, err := recording.SelectCues(ctx, writer.dates.startDate, writer.dates.endDate, isListedInPlaylist)
+		if err != nil {
+			return nil, nil, err
 		}
 		writer.appendTail(cues, listed.isFinal)
 		fields, body := encodeText(buildFields(hls.ContentType, selectLifetime(listed.isFinal)), writer.text, request.AcceptsGzip)
@@ -122,11 +125,6 @@ func (s *dateSpan) addSegment(segment *archive.Segment) {
 	if endDate := segment.GetEndDate(); endDate.After(s.endDate) {
 		s.endDate = endDate
 	}
-}
-
-// overlapsCue includes the cues that ended up to margin before the span.
-func (s *dateSpan) overlapsCue(cue media.Cue, margin time.Duration) bool {
-	return cue.StartDate.Before(s.endDate) && !cue.EffectiveEndDate().Before(s.startDate.Add(-margin))
 }
 
 func (w *playlistWriter) appendHead(recording *archive.Recording, first *archive.Segment, isFinal bool) {
@@ -173,16 +171,14 @@ func (w *playlistWriter) appendSegment(segment *archive.Segment) {
 }
 
 // isListedInPlaylist keeps one revision a second of a cue that has had many, such as an auction. The history has them all.
-func isListedInPlaylist(cue media.Cue) bool {
+func isListedInPlaylist(cue *media.Cue) bool {
 	const maxUnthinnedRevision = 100
 	return !cue.IsSuperseded() || cue.Revision <= maxUnthinnedRevision || cue.StartDate.Unix() != cue.EndDate.Unix()
 }
 
 func (w *playlistWriter) appendTail(cues []media.Cue, isFinal bool) {
 	for _, cue := range cues {
-		if w.dates.overlapsCue(cue, 0) && isListedInPlaylist(cue) {
-			w.text = hls.AppendCueTag(w.text, cue)
-		}
+		w.text = hls.AppendCueTag(w.text, cue)
 	}
 	if isFinal {
 		w.text = append(w.text, "#EXT-X-ENDLIST\n"...)

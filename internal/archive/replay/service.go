@@ -147,9 +147,10 @@ func getStateKey(recording *archive.Recording) stateKey {
 	return stateKey{recording.ID, recording.Revision}
 }
 
+// listCues returns the first and the last revision of each cue.
 func (s *Service) listCues(ctx context.Context, recording *archive.Recording) ([]media.Cue, error) {
 	return loadCached(ctx, s.states, getStateKey(recording), func(ctx context.Context) (cues []media.Cue, size int, err error) {
-		cues, err = recording.ListCues(ctx)
+		cues, err = recording.ListCueOutline(ctx)
 		for index := range cues {
 			size += cueSize + cues[index].MeasureText()
 		}

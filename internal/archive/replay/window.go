@@ -157,14 +157,13 @@ func (s *Service) loadWindow(ctx context.Context, recording *archive.Recording, 
 		if err != nil {
 			return nil, nil, err
 		}
-		cues, err := s.listCues(ctx, recording)
+		hasFrames := func(cue *media.Cue) bool { return !cue.IsSuperseded() || cue.EndDate.After(cue.StartDate) }
+		cues, err := recording.SelectCues(ctx, dates.startDate.Add(-soldOutMargin), dates.endDate, hasFrames)
 		if err != nil {
 			return nil, nil, err
 		}
 		for _, cue := range cues {
-			if dates.overlapsCue(cue, soldOutMargin) && (!cue.IsSuperseded() || cue.EndDate.After(cue.StartDate)) {
-				document.Cues = append(document.Cues, convertCue(cue))
-			}
+			document.Cues = append(document.Cues, convertCue(cue))
 		}
 		return encodeDocument(document, recording.IsEnded || endNumber < recording.GetEndNumber(), request.AcceptsGzip)
 	})

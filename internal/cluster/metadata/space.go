@@ -12,6 +12,13 @@ import (
 // maxUsedPercent is the share of etcd's quota from which the rest is kept for takeovers, new broadcasts and revocations.
 const maxUsedPercent = 75
 
+// From earlyCompactionPercent of the quota, etcd keeps only minHistoryAge of its history, and not CompactionInterval. An auction
+// adds 40 kB a second to it.
+const (
+	earlyCompactionPercent = 40
+	minHistoryAge          = 30 * time.Second
+)
+
 // SpaceMonitor follows how much of its quota etcd uses.
 type SpaceMonitor struct {
 	Client  *Client
@@ -25,11 +32,33 @@ type spaceReading struct {
 	readAt time.Time
 }
 
-// Run reads a member's status about once a second, until ctx ends.
+// Run reads a member's status about once a second, and compacts a history that fills the quota, until ctx ends.
 func (m *SpaceMonitor) Run(ctx context.Context) {
+	var checkpoint *spaceReading
 	for sleepWithJitter(ctx, probeInterval) {
 		m.readStatus(ctx)
+		reading := m.reading.Load()
+		if checkpoint == nil {
+			checkpoint = reading
+		} else if reading.readAt.Sub(checkpoint.readAt) >= minHistoryAge {
+			if reading.exceedsShare(earlyCompactionPercent) {
+				m.compactHistory(ctx, checkpoint.status.GetHeader().GetRevision())
+			}
+			checkpoint = reading
+		}
 	}
+}
+
+// compactHistory ignores a failure: another control node may have compacted further, and the next attempt follows.
+func (m *SpaceMonitor) compactHistory(ctx context.Context, revision int64) {
+	_, _, _ = callMembers(ctx, m.Client, func(ctx context.Context, member *member) (*etcdserverpb.CompactionResponse, error) {
+		return member.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: revision})
+	})
+}
+
+func (r *spaceReading) exceedsShare(percent int64) bool {
+	quota := r.status.GetDbSizeQuota()
+	return quota > 0 && r.status.DbSizeInUse > quota/100*percent
 }
 
 // RequestRead starts at most one read a second, and does not block. It replaces Run on a node that rarely needs the answer.
@@ -51,9 +80,8 @@ func (m *SpaceMonitor) CheckSpace() error {
 	if reading == nil || time.Since(reading.readAt) > stalenessLimit {
 		return nil
 	}
-	status := reading.status
-	if quota := status.GetDbSizeQuota(); quota > 0 && status.DbSizeInUse > quota/100*maxUsedPercent {
-		return fmt.Errorf("etcd uses %d of its %d bytes, limit %d%%", status.DbSizeInUse, quota, maxUsedPercent)
+	if reading.exceedsShare(maxUsedPercent) {
+		return fmt.Errorf("etcd uses %d of its %d bytes, limit %d%%", reading.status.DbSizeInUse, reading.status.DbSizeQuota, maxUsedPercent)
 	}
 	return nil
 }
