@@ -82,13 +82,13 @@ func newUsageCommand(options *adminOptions) *cobra.Command {
 			return client.ListUsage(ctx, url.Values{"channel": arguments, "start_date": {startDate}, "end_date": {endDate}, "period": {period}, "label": labels})
 		},
 		print: func(output io.Writer, list admin.UsageList) {
-			fmt.Fprintln(output, "CHANNEL\tPERIOD\t"+usageColumns)
+			fmt.Fprintln(output, "CHANNEL\tPERIOD\t"+usageColumns+"\tREPLAY SECONDS")
 			for _, row := range list.Usage {
 				periodStart := "-"
 				if !row.PeriodStartDate.IsZero() {
 					periodStart = row.PeriodStartDate.Format(time.RFC3339)
 				}
-				fmt.Fprintf(output, "%s\t%s\t%s\n", row.ChannelName, periodStart, formatUsage(row.Usage))
+				fmt.Fprintf(output, "%s\t%s\t%s\t%.0f\n", row.ChannelName, periodStart, formatUsage(row.Usage), row.ReplayViewerSeconds)
 			}
 		},
 	}.buildCommand(options)

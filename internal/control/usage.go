@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"maps"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -101,7 +102,7 @@ func (a *API) selectByLabels(ctx context.Context, values url.Values) (isSelected
 	return func(channelID uint64) bool { return selected[channelID] }, nil
 }
 
-// sumUsage returns a row for each period in which the channel has broadcast, in ascending order.
+// sumUsage returns a row for each period in which the channel has broadcast or been replayed, in ascending order.
 func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery) ([]admin.ChannelUsage, error) {
 	recordings := a.Archive.ListRecordings(ctx, channelID, nil)
 	if !query.endDate.IsZero() {
@@ -120,11 +121,45 @@ func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery) 
 		}
 		query.addRecording(sums, recording)
 	}
+	replaySeconds, err := a.sumReplayUsage(ctx, channelID, query)
+	if err != nil {
+		return nil, err
+	}
+	for date := range replaySeconds {
+		if _, hasBroadcast := sums[date]; !hasBroadcast {
+			sums[date] = archive.Usage{}
+		}
+	}
+	if channelName == "" && len(sums) > 0 {
+		stored, err := a.Archive.ReadChannel(ctx, channelID)
+		if channelName = stored.Name; err != nil {
+			return nil, err
+		}
+	}
 	rows := []admin.ChannelUsage{}
 	for _, date := range slices.SortedFunc(maps.Keys(sums), time.Time.Compare) {
-		rows = append(rows, admin.ChannelUsage{ChannelName: channelName, ChannelID: channelID, PeriodStartDate: date, Usage: describeUsage(sums[date])})
+		rows = append(rows, admin.ChannelUsage{
+			ChannelName: channelName, ChannelID: channelID, PeriodStartDate: date, Usage: describeUsage(sums[date]),
+			ReplayViewerSeconds: math.Round(1000*replaySeconds[date]) / 1000,
+		})
 	}
 	return rows, nil
+}
+
+// sumReplayUsage returns the replayed seconds by the start of their period.
+func (a *API) sumReplayUsage(ctx context.Context, channelID uint64, query usageQuery) (map[time.Time]float64, error) {
+	hours, err := a.Archive.ListReplayUsage(ctx, channelID, query.startDate, query.endDate)
+	sums := map[time.Time]float64{}
+	for _, hour := range hours {
+		var periodStart time.Time
+		if query.findPeriodStart != nil {
+			periodStart = query.findPeriodStart(hour.StartDate)
+		}
+		if seconds := hour.SelectSeconds(query.startDate, query.endDate); seconds > 0 {
+			sums[periodStart] += seconds
+		}
+	}
+	return sums, err
 }
 
 // addRecording adds to sums, whose keys are the starts of periods.

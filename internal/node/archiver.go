@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -42,6 +43,7 @@ func (r *archiverRole) setUp(node *Node) error {
 	node.addCache(broadcasts)
 	// The archiver keeps the payloads that it needs, so the windows keep only the newest.
 	tree := node.addFanout(fanout.Config{MemoryBudget: 1})
+	listReports := node.collectAudienceReports()
 	recorder, err := archiver.New(node.ctx, archiver.Config{
 		Self: node.self, Directory: node.directory, Archive: node.archive, Spool: spool, Logger: node.logger, Registerer: node.registry,
 		MeasureSpoolLimit: measureLimit, Watch: tree.Watch, ListSubscriptions: tree.ListChannels, Dialer: node.peerDialer,
@@ -60,12 +62,13 @@ func (r *archiverRole) setUp(node *Node) error {
 			}
 			return described, isCurrent
 		},
-		GetAudience: archiver.NewAudienceMeter(node.collectAudienceReports()),
+		GetAudience: archiver.NewAudienceMeter(listReports),
 	})
 	if err != nil {
 		return err
 	}
 	node.addTask(recorder.Run)
+	node.addTask(func(ctx context.Context) { recorder.StoreReplayUsage(ctx, listReports) })
 	node.localDrainSteps = append(node.localDrainSteps, recorder.Drain)
 	return nil
 }

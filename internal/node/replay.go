@@ -18,7 +18,8 @@ func (n *Node) newReplayService() *replay.Service {
 // addReplayWorkers makes an edge serve recordings, if the node has an archive.
 func (n *Node) addReplayWorkers(config *edge.Config) {
 	if n.archive != nil {
-		config.NewReplayWorker = n.newReplayService().NewWorker
+		service := n.newReplayService()
+		config.NewReplayWorker, n.statusSources = service.NewWorker, append(n.statusSources, service)
 	}
 }
 

@@ -264,7 +264,10 @@ func (r *clipReader) readChunk(ctx context.Context) (chunk []byte, isLast bool, 
 		if err != nil {
 			return nil, false, err
 		}
-		if data, readCount = r.takeRange(data, offset), readCount+1; chunk == nil {
+		if data, readCount = r.takeRange(data, offset), readCount+1; piece.extent.Size > 0 {
+			r.service.usage.addSegment(r.recording.ID.ChannelID, segment, len(data), piece.size, time.Now())
+		}
+		if chunk == nil {
 			chunk = data
 		} else {
 			chunk = append(chunk, data...)

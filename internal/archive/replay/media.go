@@ -2,7 +2,9 @@ package replay
 
 import (
 	"context"
+	"net/http"
 	"slices"
+	"time"
 
 	"vaselka/internal/archive"
 	"vaselka/internal/media"
@@ -21,7 +23,7 @@ type mediaKey struct {
 	isMissing bool
 }
 
-// loadMedia returns a segment, its init section or its placeholder. It consults the index first, so the cache serves nothing that has expired.
+// loadMedia returns the requested range of a segment, its init section or its placeholder. It consults the index first, so the cache serves nothing that has expired.
 func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, request *request) (*httpserver.Response, error) {
 	segment, err := recording.FindSegment(ctx, request.number)
 	if err != nil {
@@ -34,7 +36,15 @@ func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, r
 		return nil, errNotRecorded
 	}
 	selected := source{request.rung, segment.FindInitSection(request.rung), segment.FindExtent(request.rung)}
-	return s.loadSource(ctx, recording.ID, segment, selected, request.kind)
+	whole, err := s.loadSource(ctx, recording.ID, segment, selected, request.kind)
+	if err != nil {
+		return nil, err
+	}
+	response := whole.SelectRange(request.Range)
+	if (request.kind == kindSegment || request.kind == kindInBandSegment) && !request.IsHead && response.Status() < http.StatusBadRequest {
+		s.usage.addSegment(recording.ID.ChannelID, segment, response.BodySize(), whole.BodySize(), time.Now())
+	}
+	return response, nil
 }
 
 func (s *Service) loadSource(ctx context.Context, id archive.RecordingID, segment *archive.Segment, selected source, kind resourceKind) (*httpserver.Response, error) {

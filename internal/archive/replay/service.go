@@ -59,6 +59,7 @@ type Service struct {
 	responseCount *prometheus.CounterVec
 	sentSize      prometheus.Counter
 	errorCount    prometheus.Counter
+	usage         usageMeter
 }
 
 // NewService returns a service with empty caches.
@@ -185,9 +186,7 @@ func (s *Service) buildReply(ctx context.Context, request *request) (result repl
 	case kindClip:
 		return s.startClip(ctx, recording, request)
 	default:
-		if result.response, err = s.loadMedia(ctx, recording, request); err == nil {
-			result.response = result.response.SelectRange(request.Range)
-		}
+		result.response, err = s.loadMedia(ctx, recording, request)
 	}
 	return result, err
 }

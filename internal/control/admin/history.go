@@ -56,6 +56,8 @@ type ChannelUsage struct {
 	// PeriodStartDate is set if the request has a period.
 	PeriodStartDate time.Time `json:"period_start_date,omitzero"`
 	Usage
+	// ReplayViewerSeconds is the duration of the recorded media that edges have served in the period, of any broadcast.
+	ReplayViewerSeconds float64 `json:"replay_viewer_seconds"`
 }
 
 // UsageList is the response of GET /v1/usage.

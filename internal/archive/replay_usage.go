@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"vaselka/internal/archive/objectstore"
+	"vaselka/internal/cluster/status"
+)
+
+const (
+	monthLayout = "2006-01"
+	// openUsageDuration is how long after its start an hour takes counters, and so the longest outage of the store that loses none.
+	openUsageDuration = 4 * time.Hour
+)
+
+// replayMonth is the stored replay usage of one channel in one month, by the Unix time of each hour.
+type replayMonth map[int64]*ReplayHour
+
+// ReplayHour is the duration of the recorded media that edges have served of a channel between two dates of one hour.
+type ReplayHour struct {
+	StartDate time.Time `json:"start_date"`
+	EndDate   time.Time `json:"end_date"`
+	Seconds   float64   `json:"seconds"`
+	// CountedSeconds has what Seconds includes of each status.ReplayCounter, so none is counted twice. It is nil once the hour is closed.
+	CountedSeconds map[uint64]float64 `json:"counted_seconds,omitempty"`
+}
+
+// SelectSeconds returns the share that is in [startDate, endDate), where a zero date is no limit.
+func (h *ReplayHour) SelectSeconds(startDate, endDate time.Time) float64 {
+	if endDate.IsZero() || endDate.After(h.EndDate) {
+		endDate = h.EndDate
+	}
+	return h.Seconds * max(endDate.Sub(selectLater(startDate, h.StartDate)).Seconds(), 0) / max(h.EndDate.Sub(h.StartDate), 1).Seconds()
+}
+
+func getReplayUsagePrefix(channelID uint64) string {
+	return fmt.Sprintf("v1/replay-usage/%016x/", channelID)
+}
+
+func (a *Archive) readReplayMonth(ctx context.Context, key string) (replayMonth, objectstore.Version, error) {
+	month := replayMonth{}
+	data, version, err := a.store.Get(ctx, key)
+	if errors.Is(err, ErrNotFound) {
+		return month, "", nil
+	} else if err == nil {
+		err = json.Unmarshal(data, &month)
+	}
+	return month, version, err
+}
+
+// addCounter reports whether it has changed the month.
+func (m replayMonth) addCounter(counter status.ReplayCounter) bool {
+	key := counter.StartDate.Truncate(time.Hour).Unix()
+	if m[key] == nil {
+		m[key] = &ReplayHour{StartDate: counter.StartDate, CountedSeconds: map[uint64]float64{}}
+	}
+	hour := m[key]
+	if hour.CountedSeconds == nil || counter.Seconds <= hour.CountedSeconds[counter.ID] {
+		return false
+	}
+	hour.Seconds, hour.CountedSeconds[counter.ID] = hour.Seconds+counter.Seconds-hour.CountedSeconds[counter.ID], counter.Seconds
+	if hour.EndDate = selectLater(hour.EndDate, counter.EndDate); counter.StartDate.Before(hour.StartDate) {
+		hour.StartDate = counter.StartDate
+	}
+	return true
+}
+
+// AddReplayUsage stores what is new in the counters of one channel. Any number of callers may repeat it with any of their values.
+func (a *Archive) AddReplayUsage(ctx context.Context, channelID uint64, counters []status.ReplayCounter, now time.Time) error {
+	countersByKey := map[string][]status.ReplayCounter{}
+	for _, counter := range counters {
+		if key := getReplayUsagePrefix(channelID) + counter.StartDate.UTC().Format(monthLayout); counter.Seconds > 0 {
+			countersByKey[key] = append(countersByKey[key], counter)
+		}
+	}
+	for key, counters := range countersByKey {
+		month, version, err := a.readReplayMonth(ctx, key)
+		if err != nil {
+			return err
+		}
+		isChanged := false
+		for _, counter := range counters {
+			isChanged = month.addCounter(counter) || isChanged
+		}
+		for _, hour := range month {
+			if now.Sub(hour.StartDate) > openUsageDuration {
+				hour.CountedSeconds = nil
+			}
+		}
+		data, err := json.Marshal(month)
+		if err == nil && isChanged {
+			_, err = a.store.CompareAndSwap(ctx, key, version, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListReplayUsage returns, in any order, the hours of the months that overlap [startDate, endDate), where a zero date is no limit.
+func (a *Archive) ListReplayUsage(ctx context.Context, channelID uint64, startDate, endDate time.Time) (hours []*ReplayHour, _ error) {
+	prefix := getReplayUsagePrefix(channelID)
+	for entry, err := range a.store.List(ctx, prefix, "") {
+		if err != nil {
+			return nil, err
+		}
+		name := strings.TrimPrefix(entry.Key, prefix)
+		if name < startDate.UTC().Format(monthLayout) || !endDate.IsZero() && name > endDate.UTC().Format(monthLayout) {
+			continue
+		}
+		month, _, err := a.readReplayMonth(ctx, entry.Key)
+		if err != nil {
+			return nil, err
+		}
+		for _, hour := range month {
+			hours = append(hours, hour)
+		}
+	}
+	return hours, nil
+}
