@@ -45,6 +45,7 @@ func TestTakedownReachesEveryEdgeAndIsLifted(t *testing.T) {
 		harness.WaitForAnswer(t, url, http.StatusForbidden, frontend.ReasonChannelSuspended)
 	}
 	assert.Contains(t, harness.RunChannelCommand(t, cluster, "list", "--suspended"), "shop")
+	assert.Contains(t, harness.RunChannelCommand(t, cluster, "show", "shop"), "a moderator has suspended the channel")
 
 	harness.RunChannelCommand(t, cluster, "set", "shop", "--suspended=false")
 	assert.NotContains(t, harness.RunChannelCommand(t, cluster, "list", "--suspended"), "shop")

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
@@ -43,6 +44,9 @@ func (a *API) describeChannel(entry channelEntry, tree []admin.TreeNode) admin.C
 		IsLive: state.IsLive(), Writer: state.WriterName(), Stores: state.ListStoreNames(), Ladder: state.Ladder,
 		State: classifyBroadcast(state), RequiresToken: entry.Value.RequiresToken() || a.TokenKeys != nil && !entry.Value.Settings.IsPublic,
 		Health: a.diagnoseHealth(state, tree),
+	}
+	if entry.Value.Settings.IsSuspended && channel.Health.State == admin.HealthOffline {
+		channel.Health.Reason = metadata.ErrChannelSuspended.Error()
 	}
 	writer, _ := a.Directory.FindNode(channel.Writer)
 	channel.Region = writer.Region

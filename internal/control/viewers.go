@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -81,17 +80,7 @@ func (a *API) revokeViewer(request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	name := request.PathValue("name")
-	viewer.ExpiresAt = time.Now().UTC().Add(revocationLifetime).Truncate(time.Second)
-	switch err := a.Channels.RevokeViewer(request.Context(), name, viewer); {
-	case errors.Is(err, metadata.ErrUnknownChannel):
-		return newUnknownChannelError(name)
-	case errors.Is(err, metadata.ErrTooManyRevocations):
-		return newError(http.StatusTooManyRequests, "%v; readmit viewers whose tokens have expired", err)
-	case err != nil:
-		return err
-	}
-	return a.confirmRestriction(request.Context(), name)
+	return a.submitRevocation(request.Context(), request.PathValue("name"), viewer)
 }
 
 func (a *API) readmitViewer(request *http.Request) error {

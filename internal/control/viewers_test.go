@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,6 +71,25 @@ func TestRevocationsOfAChannelAreBounded(t *testing.T) {
 		require.NoError(t, f.client.RevokeViewer(t.Context(), "shop", "7"), "a repetition needs no room")
 		require.NoError(t, f.client.ReadmitViewer(t.Context(), "shop", "7"))
 		require.NoError(t, f.client.RevokeViewer(t.Context(), "shop", "ann"))
+	})
+}
+
+func TestConcurrentRevocationsShareWritesOfTheChannel(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixtureWithKeys(t)
+		var writeCount atomic.Int64
+		require.NoError(t, f.Channels.WaitUntilConfirmed(t.Context()))
+		f.Channels.Subscribe(func(metadata.Change[metadata.Channel]) { writeCount.Add(1) })
+		var requests sync.WaitGroup
+		for index := range 150 {
+			requests.Go(func() { assert.NoError(t, f.client.RevokeViewer(t.Context(), "shop", fmt.Sprint(index%120))) })
+		}
+		requests.Wait()
+		list, err := f.client.ListRevokedViewers(t.Context(), "shop")
+		require.NoError(t, err)
+		assert.Len(t, list.Viewers, 120)
+		assert.Less(t, writeCount.Load(), int64(30))
 	})
 }
 

@@ -18,14 +18,14 @@ import (
 const (
 	// revokedViewersPrefix starts no channel name, and sorts before all, so a cache that loads has a channel's revocations before its entry.
 	revokedViewersPrefix = ".viewers/"
-	// The limits bound the memory of routers and edges. Concurrent revocations in different channels can exceed the second by one each.
+	// The limits bound the memory of routers and edges. Concurrent calls of RevokeViewers can exceed them by a batch each.
 	maxChannelRevocationCount = 10_000
 	maxClusterRevocationCount = 100_000
-	// revocationBatchSize is within etcd's limit on the operations of a transaction.
-	revocationBatchSize = 100
+	// RevocationBatchSize is within etcd's limit on the operations of a transaction.
+	RevocationBatchSize = 100
 )
 
-// ErrTooManyRevocations is wrapped by the error of RevokeViewer at a limit.
+// ErrTooManyRevocations is wrapped by the error of RevokeViewers at a limit.
 var ErrTooManyRevocations = errors.New("too many revoked viewers")
 
 // RevokedViewer is a viewer whose tokens one channel refuses.
@@ -58,39 +58,44 @@ func (c *Channels) selectRevokedViewers(channelID uint64) *Table[RevokedViewer] 
 	return NewTable[RevokedViewer](c.client, strings.TrimSuffix(name, "/"))
 }
 
-// RevokeViewer records a revocation for the named channel, or extends it. The error wraps ErrUnknownChannel unless that has viewer.ChannelID.
-func (c *Channels) RevokeViewer(ctx context.Context, name string, viewer RevokedViewer) error {
-	viewers := c.selectRevokedViewers(viewer.ChannelID)
-	existing, err := viewers.Get(ctx, viewer.ViewerID)
-	if err == nil && !existing.Exists() {
-		err = errors.Join(viewers.checkKeyCount(ctx, "channel", maxChannelRevocationCount), c.selectRevokedViewers(0).checkKeyCount(ctx, "cluster", maxClusterRevocationCount))
+// RevokeViewers records or extends the revocations of up to RevocationBatchSize viewers, all or none. The error wraps
+// ErrUnknownChannel unless the named channel has channelID.
+func (c *Channels) RevokeViewers(ctx context.Context, name string, channelID uint64, viewerIDs []string, expiresAt time.Time) error {
+	viewers := c.selectRevokedViewers(channelID)
+	viewerIDs = slices.Compact(slices.Sorted(slices.Values(viewerIDs))) // A transaction cannot write a key twice.
+	err := errors.Join(viewers.checkRoom(ctx, "channel", len(viewerIDs), maxChannelRevocationCount),
+		c.selectRevokedViewers(0).checkRoom(ctx, "cluster", len(viewerIDs), maxClusterRevocationCount))
+	if errors.Is(err, ErrTooManyRevocations) && len(viewerIDs) == 1 {
+		if existing, readErr := viewers.Get(ctx, viewerIDs[0]); existing.Exists() || readErr != nil {
+			err = readErr
+		}
 	}
-	if err != nil {
-		return err
+	revocations := make([]Clause, len(viewerIDs))
+	for index := 0; err == nil && index < len(viewerIDs); index++ {
+		revocations[index], err = viewers.BuildPut(viewerIDs[index], RevokedViewer{channelID, viewerIDs[index], expiresAt})
 	}
-	revocation, err := viewers.BuildPut(viewer.ViewerID, viewer)
 	if err != nil {
 		return err
 	}
 	_, err = c.updateWith(ctx, name, func(entry Entry[Channel]) (Channel, error) {
-		if entry.Value.ID != viewer.ChannelID {
+		if entry.Value.ID != channelID {
 			return entry.Value, fmt.Errorf("%w %q", ErrUnknownChannel, name)
 		}
 		entry.Value.RevocationID = GenerateRevocationID()
 		return entry.Value, nil
 	}, func(channel Channel) ([]Clause, error) {
-		// A watcher applies the writes in this order, so it has the revocation once it has the new RevocationID.
+		// A watcher applies the writes in this order, so it has the revocations once it has the new RevocationID.
 		catalogWrite, err := c.catalog.BuildPut(name, channel.buildCatalogEntry())
-		return []Clause{revocation, catalogWrite}, err
+		return append(revocations, catalogWrite), err
 	})
 	return err
 }
 
-func (t *Table[T]) checkKeyCount(ctx context.Context, scopeName string, limit int64) error {
+func (t *Table[T]) checkRoom(ctx context.Context, scopeName string, addedCount, limit int) error {
 	request := t.buildListRequest()
 	request.CountOnly = true
 	response, err := t.client.readRange(ctx, request)
-	if err == nil && response.Count >= limit {
+	if err == nil && int(response.Count)+addedCount > limit {
 		return fmt.Errorf("%w: the %s has %d, limit %d", ErrTooManyRevocations, scopeName, response.Count, limit)
 	}
 	return err
@@ -125,7 +130,7 @@ func (c *Channels) ListRevokedViewers(ctx context.Context, channelID uint64) ([]
 // RestoreRevokedViewers writes the revocations of channels that Restore is about to create.
 func (c *Channels) RestoreRevokedViewers(ctx context.Context, viewers []RevokedViewer) error {
 	table := c.selectRevokedViewers(0)
-	for batch := range slices.Chunk(viewers, revocationBatchSize) {
+	for batch := range slices.Chunk(viewers, RevocationBatchSize) {
 		var writes []Clause
 		for _, viewer := range batch[1:] {
 			write, err := table.BuildPut(formatViewerKey(viewer.ChannelID, viewer.ViewerID), viewer)
