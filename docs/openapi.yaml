@@ -493,6 +493,7 @@ components:
               channel: { type: string }
               channel_id: { type: string }
               period_start_date: { type: string, format: date-time }
+              replay_viewer_seconds: { type: number, description: "The duration of the recorded media that edges have served in the period, of any broadcast" }
               broadcast_seconds: { type: number }
               viewer_seconds: { type: number }
               peak_viewer_count: { type: integer }
@@ -654,7 +655,7 @@ components:
         start_date: { type: string, format: date-time, description: The capture date of the cue's first frame }
         update_date: { type: string, format: date-time, description: The same for a revision above 1 }
         end_date: { type: string, format: date-time, description: "The planned end, or the actual one if end_reason is set" }
-        end_reason: { type: string, enum: [sold-out, withdrawn, broadcast-ended] }
+        end_reason: { type: string, enum: [sold-out, withdrawn, broadcast-ended, expired], description: "Only the webhook cue.ended has `expired`" }
         attributes: { $ref: "#/components/schemas/CueAttributes" }
         pending: { type: boolean, description: "Viewers get the change, but the loss of two stores would undo it" }
     CueList:

@@ -65,8 +65,10 @@ type Config struct {
 // API is the http.Handler of /v1/.
 type API struct {
 	Config
-	mux       *http.ServeMux
-	isServing atomic.Bool
+	mux           *http.ServeMux
+	isServing     atomic.Bool
+	revocations   revocationQueues
+	witnessRounds witnessRounds
 }
 
 // noBody is the type of a request or response without a body.

@@ -34,6 +34,8 @@ type Report struct {
 	LacksPlaybackKeys bool `json:"lacks_playback_keys,omitempty"`
 	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves.
 	Channels map[string]Channel `json:"channels,omitempty"`
+	// ReplayCounters has those of an edge that have grown lately.
+	ReplayCounters []ReplayCounter `json:"replay_counters,omitempty"`
 	// Thumbnails holds the new JPEG images of a ThumbnailService, keyed by channel name.
 	Thumbnails map[string][]byte `json:"thumbnails,omitempty"`
 	// ThumbnailChannelIDs has the same keys, and the ID of the channel that each image shows.
