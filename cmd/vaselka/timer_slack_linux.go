@@ -19,7 +19,9 @@ const (
 )
 
 // rolesWithTimerSlack omits the ingest node, whose encoders would inherit the slack.
-var rolesWithTimerSlack = []topology.Role{topology.RoleControl, topology.RoleOrigin, topology.RoleRelay, topology.RoleRouter, topology.RoleArchiver}
+var rolesWithTimerSlack = []topology.Role{
+	topology.RoleControl, topology.RoleOrigin, topology.RoleRelay, topology.RoleEdge, topology.RoleRouter, topology.RoleArchiver,
+}
 
 // init executes the program again with timerSlack, unless the operator has set one. Only that reaches the threads which the runtime
 // has already started. It runs on the main thread, which holds the parent-death signal. After a failure, the node only costs more.

@@ -104,7 +104,7 @@ func testSwipeIsolation(t *testing.T, browserName string) {
 		startShow(channel, 100*(index+1))
 		tokens[channel] = strings.TrimSpace(harness.RunChannelCommand(t, cluster, "token", channel))
 		// An edge answers a swipe by itself only for a channel with several viewers.
-		for range 4 {
+		for range 12 {
 			viewer, err := httpplayer.Start(httpplayer.Config{
 				Player: player.Config{URL: fmt.Sprintf("%s/t/%s/live/%s/index.m3u8", cluster.PlaybackURL, tokens[channel], channel), MaxBitrate: 1},
 			})

@@ -20,7 +20,7 @@ const (
 )
 
 // minStayingViewerCount keeps a subscription that one viewer's failover has caused from attracting others.
-const minStayingViewerCount = 4
+const minStayingViewerCount = 12
 
 // noContentResponse also leaves its connection with the long idle timeout.
 var noContentResponse = httpserver.NewResponse(http.StatusNoContent, []httpserver.Field{frontend.AllowOriginField, frontend.NoStoreField})

@@ -11,7 +11,7 @@ const (
 	fromParameter = "from"
 	// minStayingViewersPerEdge is the audience, over the number of edges, from which any edge takes a channel for the viewers
 	// who swipe to it. journal/swipes.md compares other values.
-	minStayingViewersPerEdge = 16
+	minStayingViewersPerEdge = 100
 	// maxStayingShareDifference is how much less spare capacity than the selected edge the viewer's own may have.
 	maxStayingShareDifference = 0.15
 )

@@ -199,7 +199,8 @@ func (l *Loop) poll() (isWoken bool, err error) {
 	}
 	l.now = time.Now()
 	if waitTime := l.now.Sub(start); timeout > 0 || isCoalescing {
-		// The time from the end of the timeout, or from a wake-up, was spent waiting for a core.
+		// The time from the end of the timeout and its slack, or from a wake-up, was spent waiting for a core.
+		timeout += timerSlack
 		if result.isWoken && !isCoalescing {
 			timeout = min(timeout, max(time.Duration(l.wakeTime.Load())-start.Sub(epoch), 0))
 		}

@@ -13,6 +13,12 @@ import (
 // maxVectorCount is IOV_MAX. Buffers beyond it go to the backlog.
 const maxVectorCount = 1024
 
+// timerSlack is the time by which the kernel may lengthen a wait. Threads inherit it.
+var timerSlack = func() time.Duration {
+	nanoseconds, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0) // A failure returns 0.
+	return time.Duration(nanoseconds)
+}()
+
 func createSocket(family int) (int, error) {
 	return unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 }

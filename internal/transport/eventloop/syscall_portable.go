@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const timerSlack time.Duration = 0
+
 func createSocket(family int) (int, error) {
 	return openSocket(func() (int, error) { return unix.Socket(family, unix.SOCK_STREAM, 0) })
 }
