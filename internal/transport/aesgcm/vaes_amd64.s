@@ -152,7 +152,7 @@ GLOBL laneCount256<>(SB), RODATA|NOPTR, $64
 
 // func encrypt256(key *byte, state *byte, output []byte, input []byte)
 // Requires: AVX, AVX2, VAES, VPCLMULQDQ
-TEXT ·encrypt256(SB), NOSPLIT, $0-64
+TEXT ·encrypt256(SB), NOSPLIT, $256-64
 	MOVQ           output_base+16(FP), AX
 	MOVQ           key+0(FP), CX
 	MOVQ           state+8(FP), DX
@@ -164,6 +164,38 @@ TEXT ·encrypt256(SB), NOSPLIT, $0-64
 	VPADDD         laneIndex<>+0(SB), Y1, Y1
 	CMPQ           SI, $0x00000100
 	JB             remainder
+	VBROADCASTI128 240(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, (SP)
+	VBROADCASTI128 256(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 32(SP)
+	VBROADCASTI128 272(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 64(SP)
+	VBROADCASTI128 288(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 96(SP)
+	VBROADCASTI128 304(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 128(SP)
+	VBROADCASTI128 320(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 160(SP)
+	VBROADCASTI128 336(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 192(SP)
+	VBROADCASTI128 352(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 224(SP)
 	VPXOR          Y2, Y2, Y2
 	VBROADCASTI128 (CX), Y3
 	VPSHUFB        byteReversal<>+0(SB), Y1, Y4
@@ -339,172 +371,174 @@ batches:
 	VAESENC        Y3, Y11, Y11
 	VBROADCASTI128 352(CX), Y3
 	VPCLMULQDQ     $0x00, Y2, Y3, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 32(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        -256(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VPXOR          Y0, Y2, Y2
+	VPCLMULQDQ     $0x11, Y2, Y3, Y3
+	VPSHUFD        $0x4e, Y2, Y13
+	VPXOR          Y2, Y13, Y13
+	VPCLMULQDQ     $0x00, 224(SP), Y13, Y2
+	VBROADCASTI128 32(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        -256(AX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VPXOR          Y0, Y13, Y13
 	VPXOR          Y0, Y0, Y0
-	VBROADCASTI128 336(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VBROADCASTI128 336(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 48(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        -224(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 320(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, 192(SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 48(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        -224(AX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VBROADCASTI128 320(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 64(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        -192(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 304(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, 160(SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 64(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        -192(AX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VBROADCASTI128 304(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 80(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        -160(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 288(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, 128(SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 80(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        -160(AX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VBROADCASTI128 288(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 96(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        -128(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 272(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, 96(SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 96(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        -128(AX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VBROADCASTI128 272(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 112(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        -96(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 256(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, 64(SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 112(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        -96(AX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VBROADCASTI128 256(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 128(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        -64(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 240(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, 32(SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 128(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        -64(AX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VBROADCASTI128 240(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 144(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        -32(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y12, Y3
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, (SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 144(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        -32(AX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VPXOR          Y12, Y2, Y2
+	VPXOR          Y3, Y2, Y2
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y12, Y14
 	VPSHUFD        $0x4e, Y12, Y12
-	VPXOR          Y3, Y14, Y14
-	VPXOR          Y12, Y14, Y14
-	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y14, Y3
-	VPSHUFD        $0x4e, Y14, Y14
-	VPXOR          Y3, Y13, Y13
-	VPXOR          Y14, Y13, Y13
-	VPXOR          Y2, Y13, Y2
+	VPXOR          Y14, Y2, Y2
+	VPXOR          Y12, Y2, Y2
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y2, Y12
+	VPSHUFD        $0x4e, Y2, Y2
+	VPXOR          Y12, Y3, Y3
+	VPXOR          Y2, Y3, Y3
+	VPXOR          Y13, Y3, Y2
 	VBROADCASTI128 160(CX), Y3
 	VAESENCLAST    Y3, Y4, Y4
 	VAESENCLAST    Y3, Y5, Y5
@@ -539,100 +573,102 @@ batches:
 last_batch:
 	VBROADCASTI128 352(CX), Y3
 	VPCLMULQDQ     $0x00, Y2, Y3, Y4
-	VPCLMULQDQ     $0x11, Y2, Y3, Y5
-	VPCLMULQDQ     $0x01, Y2, Y3, Y6
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y6, Y6
-	VMOVDQU        -256(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VPXOR          Y0, Y2, Y2
+	VPCLMULQDQ     $0x11, Y2, Y3, Y3
+	VPSHUFD        $0x4e, Y2, Y5
+	VPXOR          Y2, Y5, Y5
+	VPCLMULQDQ     $0x00, 224(SP), Y5, Y2
+	VMOVDQU        -256(AX), Y5
+	VPSHUFB        byteReversal<>+0(SB), Y5, Y5
+	VPXOR          Y0, Y5, Y5
 	VPXOR          Y0, Y0, Y0
-	VBROADCASTI128 336(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VBROADCASTI128 336(CX), Y6
+	VPCLMULQDQ     $0x00, Y5, Y6, Y7
 	VPXOR          Y7, Y4, Y4
-	VPCLMULQDQ     $0x11, Y2, Y3, Y7
-	VPXOR          Y7, Y5, Y5
-	VPCLMULQDQ     $0x01, Y2, Y3, Y7
-	VPXOR          Y7, Y6, Y6
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y6, Y6
-	VMOVDQU        -224(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 320(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VPCLMULQDQ     $0x11, Y5, Y6, Y6
+	VPXOR          Y6, Y3, Y3
+	VPSHUFD        $0x4e, Y5, Y6
+	VPXOR          Y5, Y6, Y6
+	VPCLMULQDQ     $0x00, 192(SP), Y6, Y5
+	VPXOR          Y5, Y2, Y2
+	VMOVDQU        -224(AX), Y5
+	VPSHUFB        byteReversal<>+0(SB), Y5, Y5
+	VBROADCASTI128 320(CX), Y6
+	VPCLMULQDQ     $0x00, Y5, Y6, Y7
 	VPXOR          Y7, Y4, Y4
-	VPCLMULQDQ     $0x11, Y2, Y3, Y7
-	VPXOR          Y7, Y5, Y5
-	VPCLMULQDQ     $0x01, Y2, Y3, Y7
-	VPXOR          Y7, Y6, Y6
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y6, Y6
-	VMOVDQU        -192(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 304(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VPCLMULQDQ     $0x11, Y5, Y6, Y6
+	VPXOR          Y6, Y3, Y3
+	VPSHUFD        $0x4e, Y5, Y6
+	VPXOR          Y5, Y6, Y6
+	VPCLMULQDQ     $0x00, 160(SP), Y6, Y5
+	VPXOR          Y5, Y2, Y2
+	VMOVDQU        -192(AX), Y5
+	VPSHUFB        byteReversal<>+0(SB), Y5, Y5
+	VBROADCASTI128 304(CX), Y6
+	VPCLMULQDQ     $0x00, Y5, Y6, Y7
 	VPXOR          Y7, Y4, Y4
-	VPCLMULQDQ     $0x11, Y2, Y3, Y7
-	VPXOR          Y7, Y5, Y5
-	VPCLMULQDQ     $0x01, Y2, Y3, Y7
-	VPXOR          Y7, Y6, Y6
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y6, Y6
-	VMOVDQU        -160(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 288(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VPCLMULQDQ     $0x11, Y5, Y6, Y6
+	VPXOR          Y6, Y3, Y3
+	VPSHUFD        $0x4e, Y5, Y6
+	VPXOR          Y5, Y6, Y6
+	VPCLMULQDQ     $0x00, 128(SP), Y6, Y5
+	VPXOR          Y5, Y2, Y2
+	VMOVDQU        -160(AX), Y5
+	VPSHUFB        byteReversal<>+0(SB), Y5, Y5
+	VBROADCASTI128 288(CX), Y6
+	VPCLMULQDQ     $0x00, Y5, Y6, Y7
 	VPXOR          Y7, Y4, Y4
-	VPCLMULQDQ     $0x11, Y2, Y3, Y7
-	VPXOR          Y7, Y5, Y5
-	VPCLMULQDQ     $0x01, Y2, Y3, Y7
-	VPXOR          Y7, Y6, Y6
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y6, Y6
-	VMOVDQU        -128(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 272(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VPCLMULQDQ     $0x11, Y5, Y6, Y6
+	VPXOR          Y6, Y3, Y3
+	VPSHUFD        $0x4e, Y5, Y6
+	VPXOR          Y5, Y6, Y6
+	VPCLMULQDQ     $0x00, 96(SP), Y6, Y5
+	VPXOR          Y5, Y2, Y2
+	VMOVDQU        -128(AX), Y5
+	VPSHUFB        byteReversal<>+0(SB), Y5, Y5
+	VBROADCASTI128 272(CX), Y6
+	VPCLMULQDQ     $0x00, Y5, Y6, Y7
 	VPXOR          Y7, Y4, Y4
-	VPCLMULQDQ     $0x11, Y2, Y3, Y7
-	VPXOR          Y7, Y5, Y5
-	VPCLMULQDQ     $0x01, Y2, Y3, Y7
-	VPXOR          Y7, Y6, Y6
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y6, Y6
-	VMOVDQU        -96(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 256(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VPCLMULQDQ     $0x11, Y5, Y6, Y6
+	VPXOR          Y6, Y3, Y3
+	VPSHUFD        $0x4e, Y5, Y6
+	VPXOR          Y5, Y6, Y6
+	VPCLMULQDQ     $0x00, 64(SP), Y6, Y5
+	VPXOR          Y5, Y2, Y2
+	VMOVDQU        -96(AX), Y5
+	VPSHUFB        byteReversal<>+0(SB), Y5, Y5
+	VBROADCASTI128 256(CX), Y6
+	VPCLMULQDQ     $0x00, Y5, Y6, Y7
 	VPXOR          Y7, Y4, Y4
-	VPCLMULQDQ     $0x11, Y2, Y3, Y7
-	VPXOR          Y7, Y5, Y5
-	VPCLMULQDQ     $0x01, Y2, Y3, Y7
-	VPXOR          Y7, Y6, Y6
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y6, Y6
-	VMOVDQU        -64(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 240(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VPCLMULQDQ     $0x11, Y5, Y6, Y6
+	VPXOR          Y6, Y3, Y3
+	VPSHUFD        $0x4e, Y5, Y6
+	VPXOR          Y5, Y6, Y6
+	VPCLMULQDQ     $0x00, 32(SP), Y6, Y5
+	VPXOR          Y5, Y2, Y2
+	VMOVDQU        -64(AX), Y5
+	VPSHUFB        byteReversal<>+0(SB), Y5, Y5
+	VBROADCASTI128 240(CX), Y6
+	VPCLMULQDQ     $0x00, Y5, Y6, Y7
 	VPXOR          Y7, Y4, Y4
-	VPCLMULQDQ     $0x11, Y2, Y3, Y7
-	VPXOR          Y7, Y5, Y5
-	VPCLMULQDQ     $0x01, Y2, Y3, Y7
-	VPXOR          Y7, Y6, Y6
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y6, Y6
-	VMOVDQU        -32(AX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y4, Y3
+	VPCLMULQDQ     $0x11, Y5, Y6, Y6
+	VPXOR          Y6, Y3, Y3
+	VPSHUFD        $0x4e, Y5, Y6
+	VPXOR          Y5, Y6, Y6
+	VPCLMULQDQ     $0x00, (SP), Y6, Y5
+	VPXOR          Y5, Y2, Y2
+	VMOVDQU        -32(AX), Y5
+	VPSHUFB        byteReversal<>+0(SB), Y5, Y5
+	VPXOR          Y4, Y2, Y2
+	VPXOR          Y3, Y2, Y2
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y4, Y6
 	VPSHUFD        $0x4e, Y4, Y4
-	VPXOR          Y3, Y6, Y6
-	VPXOR          Y4, Y6, Y6
-	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y6, Y3
-	VPSHUFD        $0x4e, Y6, Y6
-	VPXOR          Y3, Y5, Y5
-	VPXOR          Y6, Y5, Y5
-	VPXOR          Y2, Y5, Y2
+	VPXOR          Y6, Y2, Y2
+	VPXOR          Y4, Y2, Y2
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y2, Y4
+	VPSHUFD        $0x4e, Y2, Y2
+	VPXOR          Y4, Y3, Y3
+	VPXOR          Y2, Y3, Y3
+	VPXOR          Y5, Y3, Y2
 	VMOVDQU        208(CX), Y3
 	VPCLMULQDQ     $0x00, Y2, Y3, Y4
 	VPCLMULQDQ     $0x11, Y2, Y3, Y5
@@ -711,7 +747,7 @@ done:
 
 // func decrypt256(key *byte, state *byte, output []byte, input []byte)
 // Requires: AVX, AVX2, VAES, VPCLMULQDQ
-TEXT ·decrypt256(SB), NOSPLIT, $0-64
+TEXT ·decrypt256(SB), NOSPLIT, $256-64
 	MOVQ           output_base+16(FP), AX
 	MOVQ           key+0(FP), CX
 	MOVQ           state+8(FP), DX
@@ -723,6 +759,38 @@ TEXT ·decrypt256(SB), NOSPLIT, $0-64
 	VPADDD         laneIndex<>+0(SB), Y1, Y1
 	CMPQ           SI, $0x00000100
 	JB             remainder
+	VBROADCASTI128 240(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, (SP)
+	VBROADCASTI128 256(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 32(SP)
+	VBROADCASTI128 272(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 64(SP)
+	VBROADCASTI128 288(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 96(SP)
+	VBROADCASTI128 304(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 128(SP)
+	VBROADCASTI128 320(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 160(SP)
+	VBROADCASTI128 336(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 192(SP)
+	VBROADCASTI128 352(CX), Y2
+	VPSHUFD        $0x4e, Y2, Y3
+	VPXOR          Y2, Y3, Y3
+	VMOVDQU        Y3, 224(SP)
 	VPXOR          Y2, Y2, Y2
 
 batches:
@@ -762,172 +830,174 @@ batches:
 	VAESENC        Y3, Y11, Y11
 	VBROADCASTI128 352(CX), Y3
 	VPCLMULQDQ     $0x00, Y2, Y3, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 32(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        (BX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VPXOR          Y0, Y2, Y2
+	VPCLMULQDQ     $0x11, Y2, Y3, Y3
+	VPSHUFD        $0x4e, Y2, Y13
+	VPXOR          Y2, Y13, Y13
+	VPCLMULQDQ     $0x00, 224(SP), Y13, Y2
+	VBROADCASTI128 32(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        (BX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VPXOR          Y0, Y13, Y13
 	VPXOR          Y0, Y0, Y0
-	VBROADCASTI128 336(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VBROADCASTI128 336(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 48(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        32(BX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 320(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, 192(SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 48(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        32(BX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VBROADCASTI128 320(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 64(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        64(BX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 304(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, 160(SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 64(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        64(BX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VBROADCASTI128 304(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 80(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        96(BX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 288(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, 128(SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 80(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        96(BX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VBROADCASTI128 288(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 96(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        128(BX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 272(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, 96(SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 96(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        128(BX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VBROADCASTI128 272(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 112(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        160(BX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 256(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, 64(SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 112(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        160(BX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VBROADCASTI128 256(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 128(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        192(BX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VBROADCASTI128 240(CX), Y3
-	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, 32(SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 128(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        192(BX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VBROADCASTI128 240(CX), Y14
+	VPCLMULQDQ     $0x00, Y13, Y14, Y15
 	VPXOR          Y15, Y12, Y12
-	VPCLMULQDQ     $0x11, Y2, Y3, Y15
-	VPXOR          Y15, Y13, Y13
-	VPCLMULQDQ     $0x01, Y2, Y3, Y15
-	VPXOR          Y15, Y14, Y14
-	VPCLMULQDQ     $0x10, Y2, Y3, Y2
-	VPXOR          Y2, Y14, Y14
-	VBROADCASTI128 144(CX), Y2
-	VAESENC        Y2, Y4, Y4
-	VAESENC        Y2, Y5, Y5
-	VAESENC        Y2, Y6, Y6
-	VAESENC        Y2, Y7, Y7
-	VAESENC        Y2, Y8, Y8
-	VAESENC        Y2, Y9, Y9
-	VAESENC        Y2, Y10, Y10
-	VAESENC        Y2, Y11, Y11
-	VMOVDQU        224(BX), Y2
-	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
-	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y12, Y3
+	VPCLMULQDQ     $0x11, Y13, Y14, Y14
+	VPXOR          Y14, Y3, Y3
+	VPSHUFD        $0x4e, Y13, Y14
+	VPXOR          Y13, Y14, Y14
+	VPCLMULQDQ     $0x00, (SP), Y14, Y13
+	VPXOR          Y13, Y2, Y2
+	VBROADCASTI128 144(CX), Y13
+	VAESENC        Y13, Y4, Y4
+	VAESENC        Y13, Y5, Y5
+	VAESENC        Y13, Y6, Y6
+	VAESENC        Y13, Y7, Y7
+	VAESENC        Y13, Y8, Y8
+	VAESENC        Y13, Y9, Y9
+	VAESENC        Y13, Y10, Y10
+	VAESENC        Y13, Y11, Y11
+	VMOVDQU        224(BX), Y13
+	VPSHUFB        byteReversal<>+0(SB), Y13, Y13
+	VPXOR          Y12, Y2, Y2
+	VPXOR          Y3, Y2, Y2
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y12, Y14
 	VPSHUFD        $0x4e, Y12, Y12
-	VPXOR          Y3, Y14, Y14
-	VPXOR          Y12, Y14, Y14
-	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y14, Y3
-	VPSHUFD        $0x4e, Y14, Y14
-	VPXOR          Y3, Y13, Y13
-	VPXOR          Y14, Y13, Y13
-	VPXOR          Y2, Y13, Y2
+	VPXOR          Y14, Y2, Y2
+	VPXOR          Y12, Y2, Y2
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y2, Y12
+	VPSHUFD        $0x4e, Y2, Y2
+	VPXOR          Y12, Y3, Y3
+	VPXOR          Y2, Y3, Y3
+	VPXOR          Y13, Y3, Y2
 	VBROADCASTI128 160(CX), Y3
 	VAESENCLAST    Y3, Y4, Y4
 	VAESENCLAST    Y3, Y5, Y5
@@ -1305,7 +1375,7 @@ batches:
 	VPCLMULQDQ      $0x11, Z7, Z5, Z5
 	VPSHUFD         $0x4e, Z7, Z24
 	VPXORQ          Z7, Z24, Z24
-	VPCLMULQDQ      $0x00, Z24, Z14, Z7
+	VPCLMULQDQ      $0x00, Z14, Z24, Z7
 	VBROADCASTI32X4 32(CX), Z24
 	VAESENC         Z24, Z15, Z15
 	VAESENC         Z24, Z16, Z16
@@ -1324,7 +1394,7 @@ batches:
 	VPCLMULQDQ      $0x11, Z24, Z25, Z25
 	VPSHUFD         $0x4e, Z24, Z27
 	VPXORQ          Z24, Z27, Z27
-	VPCLMULQDQ      $0x00, Z27, Z13, Z24
+	VPCLMULQDQ      $0x00, Z13, Z27, Z24
 	VBROADCASTI32X4 48(CX), Z27
 	VAESENC         Z27, Z15, Z15
 	VAESENC         Z27, Z16, Z16
@@ -1343,7 +1413,7 @@ batches:
 	VPTERNLOGQ      $0x96, Z25, Z26, Z5
 	VPSHUFD         $0x4e, Z27, Z25
 	VPXORQ          Z27, Z25, Z25
-	VPCLMULQDQ      $0x00, Z25, Z12, Z25
+	VPCLMULQDQ      $0x00, Z12, Z25, Z25
 	VPTERNLOGQ      $0x96, Z24, Z25, Z7
 	VBROADCASTI32X4 64(CX), Z24
 	VAESENC         Z24, Z15, Z15
@@ -1361,7 +1431,7 @@ batches:
 	VPCLMULQDQ      $0x11, Z24, Z25, Z25
 	VPSHUFD         $0x4e, Z24, Z27
 	VPXORQ          Z24, Z27, Z27
-	VPCLMULQDQ      $0x00, Z27, Z11, Z24
+	VPCLMULQDQ      $0x00, Z11, Z27, Z24
 	VBROADCASTI32X4 80(CX), Z27
 	VAESENC         Z27, Z15, Z15
 	VAESENC         Z27, Z16, Z16
@@ -1380,7 +1450,7 @@ batches:
 	VPTERNLOGQ      $0x96, Z25, Z26, Z5
 	VPSHUFD         $0x4e, Z27, Z25
 	VPXORQ          Z27, Z25, Z25
-	VPCLMULQDQ      $0x00, Z25, Z10, Z25
+	VPCLMULQDQ      $0x00, Z10, Z25, Z25
 	VPTERNLOGQ      $0x96, Z24, Z25, Z7
 	VBROADCASTI32X4 96(CX), Z24
 	VAESENC         Z24, Z15, Z15
@@ -1398,7 +1468,7 @@ batches:
 	VPCLMULQDQ      $0x11, Z24, Z25, Z25
 	VPSHUFD         $0x4e, Z24, Z27
 	VPXORQ          Z24, Z27, Z27
-	VPCLMULQDQ      $0x00, Z27, Z9, Z24
+	VPCLMULQDQ      $0x00, Z9, Z27, Z24
 	VBROADCASTI32X4 112(CX), Z27
 	VAESENC         Z27, Z15, Z15
 	VAESENC         Z27, Z16, Z16
@@ -1417,7 +1487,7 @@ batches:
 	VPTERNLOGQ      $0x96, Z25, Z26, Z5
 	VPSHUFD         $0x4e, Z27, Z25
 	VPXORQ          Z27, Z25, Z25
-	VPCLMULQDQ      $0x00, Z25, Z8, Z25
+	VPCLMULQDQ      $0x00, Z8, Z25, Z25
 	VPTERNLOGQ      $0x96, Z24, Z25, Z7
 	VBROADCASTI32X4 128(CX), Z24
 	VAESENC         Z24, Z15, Z15
@@ -1435,7 +1505,7 @@ batches:
 	VPCLMULQDQ      $0x11, Z24, Z25, Z25
 	VPSHUFD         $0x4e, Z24, Z27
 	VPXORQ          Z24, Z27, Z27
-	VPCLMULQDQ      $0x00, Z27, Z6, Z24
+	VPCLMULQDQ      $0x00, Z6, Z27, Z24
 	VBROADCASTI32X4 144(CX), Z27
 	VAESENC         Z27, Z15, Z15
 	VAESENC         Z27, Z16, Z16
@@ -1495,7 +1565,7 @@ last_batch:
 	VPCLMULQDQ      $0x11, Z7, Z5, Z5
 	VPSHUFD         $0x4e, Z7, Z16
 	VPXORQ          Z7, Z16, Z16
-	VPCLMULQDQ      $0x00, Z16, Z14, Z7
+	VPCLMULQDQ      $0x00, Z14, Z16, Z7
 	VMOVDQU64       -512(AX), Z14
 	VPSHUFB         Z0, Z14, Z14
 	VPXORQ          Z2, Z14, Z14
@@ -1505,7 +1575,7 @@ last_batch:
 	VPCLMULQDQ      $0x11, Z14, Z16, Z16
 	VPSHUFD         $0x4e, Z14, Z18
 	VPXORQ          Z14, Z18, Z18
-	VPCLMULQDQ      $0x00, Z18, Z13, Z13
+	VPCLMULQDQ      $0x00, Z13, Z18, Z13
 	VMOVDQU64       -448(AX), Z14
 	VPSHUFB         Z0, Z14, Z14
 	VBROADCASTI32X4 320(CX), Z18
@@ -1515,7 +1585,7 @@ last_batch:
 	VPTERNLOGQ      $0x96, Z16, Z17, Z5
 	VPSHUFD         $0x4e, Z14, Z16
 	VPXORQ          Z14, Z16, Z16
-	VPCLMULQDQ      $0x00, Z16, Z12, Z12
+	VPCLMULQDQ      $0x00, Z12, Z16, Z12
 	VPTERNLOGQ      $0x96, Z13, Z12, Z7
 	VMOVDQU64       -384(AX), Z12
 	VPSHUFB         Z0, Z12, Z12
@@ -1524,7 +1594,7 @@ last_batch:
 	VPCLMULQDQ      $0x11, Z12, Z13, Z13
 	VPSHUFD         $0x4e, Z12, Z16
 	VPXORQ          Z12, Z16, Z16
-	VPCLMULQDQ      $0x00, Z16, Z11, Z11
+	VPCLMULQDQ      $0x00, Z11, Z16, Z11
 	VMOVDQU64       -320(AX), Z12
 	VPSHUFB         Z0, Z12, Z12
 	VBROADCASTI32X4 288(CX), Z16
@@ -1534,7 +1604,7 @@ last_batch:
 	VPTERNLOGQ      $0x96, Z13, Z14, Z5
 	VPSHUFD         $0x4e, Z12, Z13
 	VPXORQ          Z12, Z13, Z13
-	VPCLMULQDQ      $0x00, Z13, Z10, Z10
+	VPCLMULQDQ      $0x00, Z10, Z13, Z10
 	VPTERNLOGQ      $0x96, Z11, Z10, Z7
 	VMOVDQU64       -256(AX), Z10
 	VPSHUFB         Z0, Z10, Z10
@@ -1543,7 +1613,7 @@ last_batch:
 	VPCLMULQDQ      $0x11, Z10, Z11, Z11
 	VPSHUFD         $0x4e, Z10, Z13
 	VPXORQ          Z10, Z13, Z13
-	VPCLMULQDQ      $0x00, Z13, Z9, Z9
+	VPCLMULQDQ      $0x00, Z9, Z13, Z9
 	VMOVDQU64       -192(AX), Z10
 	VPSHUFB         Z0, Z10, Z10
 	VBROADCASTI32X4 256(CX), Z13
@@ -1553,7 +1623,7 @@ last_batch:
 	VPTERNLOGQ      $0x96, Z11, Z12, Z5
 	VPSHUFD         $0x4e, Z10, Z11
 	VPXORQ          Z10, Z11, Z11
-	VPCLMULQDQ      $0x00, Z11, Z8, Z8
+	VPCLMULQDQ      $0x00, Z8, Z11, Z8
 	VPTERNLOGQ      $0x96, Z9, Z8, Z7
 	VMOVDQU64       -128(AX), Z8
 	VPSHUFB         Z0, Z8, Z8
@@ -1562,7 +1632,7 @@ last_batch:
 	VPCLMULQDQ      $0x11, Z8, Z9, Z9
 	VPSHUFD         $0x4e, Z8, Z11
 	VPXORQ          Z8, Z11, Z11
-	VPCLMULQDQ      $0x00, Z11, Z6, Z6
+	VPCLMULQDQ      $0x00, Z6, Z11, Z6
 	VMOVDQU64       -64(AX), Z8
 	VPSHUFB         Z0, Z8, Z8
 	VPXORQ          Z10, Z15, Z15
@@ -1745,7 +1815,7 @@ batches:
 	VPCLMULQDQ      $0x11, Z7, Z5, Z5
 	VPSHUFD         $0x4e, Z7, Z24
 	VPXORQ          Z7, Z24, Z24
-	VPCLMULQDQ      $0x00, Z24, Z14, Z7
+	VPCLMULQDQ      $0x00, Z14, Z24, Z7
 	VBROADCASTI32X4 32(CX), Z24
 	VAESENC         Z24, Z15, Z15
 	VAESENC         Z24, Z16, Z16
@@ -1764,7 +1834,7 @@ batches:
 	VPCLMULQDQ      $0x11, Z24, Z25, Z25
 	VPSHUFD         $0x4e, Z24, Z27
 	VPXORQ          Z24, Z27, Z27
-	VPCLMULQDQ      $0x00, Z27, Z13, Z24
+	VPCLMULQDQ      $0x00, Z13, Z27, Z24
 	VBROADCASTI32X4 48(CX), Z27
 	VAESENC         Z27, Z15, Z15
 	VAESENC         Z27, Z16, Z16
@@ -1783,7 +1853,7 @@ batches:
 	VPTERNLOGQ      $0x96, Z25, Z26, Z5
 	VPSHUFD         $0x4e, Z27, Z25
 	VPXORQ          Z27, Z25, Z25
-	VPCLMULQDQ      $0x00, Z25, Z12, Z25
+	VPCLMULQDQ      $0x00, Z12, Z25, Z25
 	VPTERNLOGQ      $0x96, Z24, Z25, Z7
 	VBROADCASTI32X4 64(CX), Z24
 	VAESENC         Z24, Z15, Z15
@@ -1801,7 +1871,7 @@ batches:
 	VPCLMULQDQ      $0x11, Z24, Z25, Z25
 	VPSHUFD         $0x4e, Z24, Z27
 	VPXORQ          Z24, Z27, Z27
-	VPCLMULQDQ      $0x00, Z27, Z11, Z24
+	VPCLMULQDQ      $0x00, Z11, Z27, Z24
 	VBROADCASTI32X4 80(CX), Z27
 	VAESENC         Z27, Z15, Z15
 	VAESENC         Z27, Z16, Z16
@@ -1820,7 +1890,7 @@ batches:
 	VPTERNLOGQ      $0x96, Z25, Z26, Z5
 	VPSHUFD         $0x4e, Z27, Z25
 	VPXORQ          Z27, Z25, Z25
-	VPCLMULQDQ      $0x00, Z25, Z10, Z25
+	VPCLMULQDQ      $0x00, Z10, Z25, Z25
 	VPTERNLOGQ      $0x96, Z24, Z25, Z7
 	VBROADCASTI32X4 96(CX), Z24
 	VAESENC         Z24, Z15, Z15
@@ -1838,7 +1908,7 @@ batches:
 	VPCLMULQDQ      $0x11, Z24, Z25, Z25
 	VPSHUFD         $0x4e, Z24, Z27
 	VPXORQ          Z24, Z27, Z27
-	VPCLMULQDQ      $0x00, Z27, Z9, Z24
+	VPCLMULQDQ      $0x00, Z9, Z27, Z24
 	VBROADCASTI32X4 112(CX), Z27
 	VAESENC         Z27, Z15, Z15
 	VAESENC         Z27, Z16, Z16
@@ -1857,7 +1927,7 @@ batches:
 	VPTERNLOGQ      $0x96, Z25, Z26, Z5
 	VPSHUFD         $0x4e, Z27, Z25
 	VPXORQ          Z27, Z25, Z25
-	VPCLMULQDQ      $0x00, Z25, Z8, Z25
+	VPCLMULQDQ      $0x00, Z8, Z25, Z25
 	VPTERNLOGQ      $0x96, Z24, Z25, Z7
 	VBROADCASTI32X4 128(CX), Z24
 	VAESENC         Z24, Z15, Z15
@@ -1875,7 +1945,7 @@ batches:
 	VPCLMULQDQ      $0x11, Z24, Z25, Z25
 	VPSHUFD         $0x4e, Z24, Z27
 	VPXORQ          Z24, Z27, Z27
-	VPCLMULQDQ      $0x00, Z27, Z6, Z24
+	VPCLMULQDQ      $0x00, Z6, Z27, Z24
 	VBROADCASTI32X4 144(CX), Z27
 	VAESENC         Z27, Z15, Z15
 	VAESENC         Z27, Z16, Z16

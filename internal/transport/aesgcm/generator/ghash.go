@@ -94,8 +94,8 @@ func (f *function) combineLanes(blocks, powers VecVirtual) {
 	emitXOR(upper.AsX(), products.AsX(), f.hash.AsX())
 }
 
-// addProduct uses Karatsuba's method if foldedB is not nil. AVX2 has no registers to spare for it.
-func (s *productSum) addProduct(a, b, foldedB VecVirtual) {
+// addProduct uses Karatsuba's method if foldedB is not nil.
+func (s *productSum) addProduct(a, b VecVirtual, foldedB Op) {
 	s.low.add(multiplyHalves(0x00, a, b))
 	s.high.add(multiplyHalves(0x11, a, b))
 	if foldedB == nil {
@@ -104,7 +104,7 @@ func (s *productSum) addProduct(a, b, foldedB VecVirtual) {
 		return
 	}
 	s.isKaratsuba = true
-	s.middle.add(multiplyHalves(0x00, foldHalves(a), foldedB))
+	s.middle.add(multiplyHalves(0x00, foldedB, foldHalves(a)))
 }
 
 // reduce is a Montgomery reduction: it divides by x^64 twice, modulo the field's polynomial.

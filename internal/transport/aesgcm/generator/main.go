@@ -106,7 +106,7 @@ type function struct {
 	counterStep Op
 	// hash has the GHASH value in its first lane, and zero in the others.
 	hash         VecVirtual
-	foldedPowers [batchVectorCount]VecVirtual
+	foldedPowers [batchVectorCount]Op
 }
 
 func emitFunction(emitted operation) {
@@ -145,10 +145,8 @@ func emitFunction(emitted operation) {
 func (f *function) emitBatchLoop() {
 	CMPQ(f.size, U32(batchSize()))
 	JB(LabelRef("remainder"))
-	if target == avx512 {
-		for index := range f.foldedPowers {
-			f.foldedPowers[index] = foldHalves(f.loadPower(index))
-		}
+	for index := range f.foldedPowers {
+		f.foldedPowers[index] = keepVector(foldHalves(f.loadPower(index)))
 	}
 	sums := newVector()
 	emitXOR(sums, sums, sums)

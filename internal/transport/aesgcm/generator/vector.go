@@ -67,6 +67,16 @@ func loadConstant(constant Mem) Op {
 	return loadVector(constant)
 }
 
+// keepVector returns an operand with the value of vector, which is on the stack unless there are enough registers.
+func keepVector(vector VecVirtual) Op {
+	if target != avx2 {
+		return vector
+	}
+	local := AllocLocal(vectorSize())
+	emitMove(vector, local)
+	return local
+}
+
 func emitMove(source, destination Op) {
 	if target == avx2 {
 		VMOVDQU(source, destination)
