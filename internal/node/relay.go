@@ -27,8 +27,9 @@ func (*relayRole) setUp(node *Node) error {
 
 // addFanout runs the node's part of the fan-out tree. It fills in the fields of config that all roles share.
 func (n *Node) addFanout(config fanout.Config) *fanout.Node {
-	// The windows are most of the heap, and their payloads hold no pointers, so frequent collections cost little.
-	if os.Getenv("GOGC") == "" {
+	// The windows are most of the heap, and their payloads hold no pointers, so frequent collections cost little. An origin
+	// also allocates every record that it stores, so it would collect three times as often as a relay.
+	if os.Getenv("GOGC") == "" && n.self.Role != topology.RoleOrigin {
 		debug.SetGCPercent(50)
 	}
 	config.Self, config.Directory, config.Dialer = n.self, n.directory, n.peerDialer
