@@ -177,7 +177,8 @@ paths:
       summary: List a channel's history, newest first
       description: This and the following operations on the archive get a 409 from a control node without --archive-url.
       parameters:
-        - { name: limit, in: query, description: The number of broadcasts, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+        - { name: cues, in: query, description: "With false, each `cues` is empty, which is much faster after auctions", schema: { type: boolean, default: true } }
+        - { name: limit, in: query, description: "The number of broadcasts. A page also ends once it has 50,000 revisions of cues.", schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
         - { name: after, in: query, description: The previous page's next_after, schema: { type: string } }
       responses:
         "200": { description: The broadcasts, content: { application/json: { schema: { $ref: "#/components/schemas/BroadcastList" } } } }

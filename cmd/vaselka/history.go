@@ -21,7 +21,7 @@ func newHistoryCommands(options *adminOptions) []*cobra.Command {
 	list := adminCall[admin.BroadcastList]{
 		use: "broadcasts NAME", summary: "List a channel's broadcasts, newest first", arguments: cobra.ExactArgs(1),
 		call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.BroadcastList, error) {
-			return client.ListBroadcasts(ctx, arguments[0], url.Values{"limit": {limit}, "after": {after}})
+			return client.ListBroadcasts(ctx, arguments[0], url.Values{"limit": {limit}, "after": {after}, "cues": {fmt.Sprint(options.isJSON)}})
 		},
 		print: func(output io.Writer, list admin.BroadcastList) {
 			if printBroadcasts(output, list.Broadcasts...); list.NextAfter != "" {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -18,6 +19,8 @@ import (
 
 const (
 	defaultBroadcastLimit, maxListLimit = 100, 1000
+	// maxPageCueCount is the number of revisions from which a page takes no further broadcast. An hour's auction has 72,000.
+	maxPageCueCount = 50_000
 	// archiveTimeout bounds a request that reads or writes the archive.
 	archiveTimeout = 20 * time.Second
 )
@@ -85,7 +88,11 @@ func (a *API) findRecording(request *http.Request) (*archive.Recording, error) {
 
 func (a *API) listBroadcasts(request *http.Request, _ noBody) (list admin.BroadcastList, err error) {
 	ctx, query := request.Context(), request.URL.Query()
-	limit, err := parseLimit(query, defaultBroadcastLimit)
+	limit, err := parseLimit(query, defaultBroadcastLimit, "cues")
+	if err != nil {
+		return list, err
+	}
+	includesCues, err := parseBoolParameter("cues", cmp.Or(query.Get("cues"), "true"))
 	if err != nil {
 		return list, err
 	}
@@ -100,21 +107,24 @@ func (a *API) listBroadcasts(request *http.Request, _ noBody) (list admin.Broadc
 		}
 	}
 	list.Broadcasts = []admin.Broadcast{}
+	cueCount := 0
 	for recording, err := range a.Archive.ListRecordings(ctx, channel.Value.ID, after) {
 		if err != nil {
 			return list, err
 		}
 		if recording.IsDeleted {
 			continue
-		} else if len(list.Broadcasts) == limit {
-			list.NextAfter = list.Broadcasts[limit-1].ID
+		} else if len(list.Broadcasts) == limit || cueCount >= maxPageCueCount {
+			list.NextAfter = list.Broadcasts[len(list.Broadcasts)-1].ID
 			break
 		}
-		broadcast, err := describeRecording(ctx, recording)
-		if err != nil {
-			return list, err
+		broadcast := describeSummary(recording)
+		if *includesCues {
+			if broadcast, err = describeRecording(ctx, recording); err != nil {
+				return list, err
+			}
 		}
-		list.Broadcasts = append(list.Broadcasts, broadcast)
+		list.Broadcasts, cueCount = append(list.Broadcasts, broadcast), cueCount+len(broadcast.Cues)
 	}
 	return list, nil
 }
@@ -164,7 +174,8 @@ func convertRefusal(err error) error {
 	return err
 }
 
-func describeRecording(ctx context.Context, recording *archive.Recording) (admin.Broadcast, error) {
+// describeSummary leaves out the cues.
+func describeSummary(recording *archive.Recording) admin.Broadcast {
 	broadcast := admin.Broadcast{
 		ID: recording.ID.BroadcastID.String(), StartDate: recording.StartDate, Cues: []admin.Cue{}, Rungs: []string{},
 		Usage:               describeUsage(recording.SumUsage()),
@@ -176,6 +187,11 @@ func describeRecording(ctx context.Context, recording *archive.Recording) (admin
 	for _, rung := range recording.Ladder {
 		broadcast.Rungs = append(broadcast.Rungs, rung.Name)
 	}
+	return broadcast
+}
+
+func describeRecording(ctx context.Context, recording *archive.Recording) (admin.Broadcast, error) {
+	broadcast := describeSummary(recording)
 	cues, err := recording.ListCues(ctx)
 	for _, cue := range cues {
 		broadcast.Cues = append(broadcast.Cues, describeCue(cue))

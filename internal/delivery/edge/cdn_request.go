@@ -79,23 +79,25 @@ func (s *session) openSharedStream(stream httpserver.Stream, request *httpserver
 	return shared, nil
 }
 
-// authorizeRequest returns the access of a playback request, or an error response. shared may be nil.
-func (s *session) authorizeRequest(request *httpserver.Request, target frontend.Target, shared *sharedStream, entry CatalogEntry) (requestGrant, *httpserver.Response) {
-	granted, refusal := s.findGrant(request, target, shared, entry)
+// authorizeModerator is authorizeRequest for a channel that is taken down.
+func (s *session) authorizeModerator(request *httpserver.Request, target frontend.Target, shared *sharedStream, entry CatalogEntry) (requestGrant, *httpserver.Response) {
+	entry.IsTakenDown = false
+	granted, refusal := s.authorizeRequest(request, target, shared, entry)
 	switch {
 	case refusal != nil:
-	case entry.IsTakenDown && !s.shard.edge.isCatalogRecent(request.LatestArrival):
+	case !s.shard.edge.isCatalogRecent(request.LatestArrival):
 		refusal = frontend.StaleCatalogResponse // The suspension may have been lifted, which another edge would know.
-	case entry.IsTakenDown && (!target.IsReplay || shared != nil || !s.grant.isModerator):
+	case !target.IsReplay || shared != nil || !s.grant.isModerator:
 		refusal = frontend.ChannelSuspendedResponse
-	case granted.viewer != nil && granted.viewer.isRevoked(s.shard.edge.tokenKeys, entry):
-		refusal = frontend.ViewerRevokedResponse
 	}
 	return granted, refusal
 }
 
-// findGrant checks the credentials of a playback request.
-func (s *session) findGrant(request *httpserver.Request, target frontend.Target, shared *sharedStream, entry CatalogEntry) (requestGrant, *httpserver.Response) {
+// authorizeRequest returns the access of a playback request, or an error response. shared may be nil.
+func (s *session) authorizeRequest(request *httpserver.Request, target frontend.Target, shared *sharedStream, entry CatalogEntry) (requestGrant, *httpserver.Response) {
+	if entry.IsTakenDown {
+		return s.authorizeModerator(request, target, shared, entry)
+	}
 	keys, now := s.shard.edge.tokenKeys, request.LatestArrival
 	switch {
 	case shared == nil:
@@ -123,6 +125,9 @@ func (s *session) findGrant(request *httpserver.Request, target frontend.Target,
 	}
 	if shared != nil {
 		return requestGrant{channelID: shared.prefix.ChannelID, isShared: true}, nil
+	}
+	if s.grant.viewer != nil && s.grant.viewer.isRevoked(keys, entry) {
+		return requestGrant{}, frontend.ViewerRevokedResponse
 	}
 	return requestGrant{channelID: s.grant.channelID, viewer: s.grant.viewer, tokenExpiry: s.grant.tokenExpiry, hasUnverifiableToken: keys == nil && target.Token != ""}, nil
 }
