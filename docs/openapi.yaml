@@ -297,6 +297,38 @@ paths:
       responses:
         "204": { description: "Every other node refuses the certificate, and has closed its connections" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/regions:
+    get:
+      operationId: listRegions
+      summary: List the regions
+      responses:
+        "200":
+          description: The regions
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  regions: { type: array, items: { $ref: "#/components/schemas/Region" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/regions/{name}:
+    parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+    patch:
+      operationId: updateRegion
+      summary: Start or undo the drain of a region
+      description: It does not wait for the nodes. The answer is 409 if no other region can take over.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [drained]
+              properties:
+                drained: { type: boolean }
+      responses:
+        "200": { description: The region, content: { application/json: { schema: { $ref: "#/components/schemas/Region" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/pathways:
     get:
       operationId: listPathways
@@ -437,6 +469,7 @@ components:
         pass_through: { type: boolean, description: "No transcoding, from the host's next connection" }
         source_delay: { type: number, minimum: 0, maximum: 10, description: "Seconds from capture to ingest, for a stream without a clock" }
         public: { type: boolean, description: "Play without a token, in a cluster that has playback keys" }
+        region: { type: string, description: "Where broadcasts are written and stored while that is possible. A running one moves. By default the host's region." }
         history_only: { type: boolean, description: "Record dates, cues and usage, and no media" }
         recorded_rungs: { type: array, maxItems: 8, items: { type: string }, description: "The rungs to record, which are then always encoded. By default all, as they were broadcast, and 480p is encoded." }
         retention_seconds: { type: integer, minimum: 0, description: The time for which media is kept after its broadcast. The default is 30 days. }
@@ -703,6 +736,22 @@ components:
         channel_count: { type: integer }
         viewer_count: { type: integer, description: "An edge's admitted connections; a browser on HTTP/1.1 has several" }
         viewer_capacity: { type: integer }
+    Region:
+      type: object
+      properties:
+        name: { type: string }
+        drained: { type: boolean, description: The drain is complete once node_count is 0 }
+        node_count: { type: integer, description: Running nodes other than control nodes }
+        broadcast_count: { type: integer, description: Live broadcasts that its origins write }
+        fixed_hosts:
+          type: array
+          description: "RTMP, SRT and MP4 encoders, which cannot leave the region by themselves"
+          items:
+            type: object
+            properties:
+              channel: { type: string }
+              node: { type: string }
+              protocol: { type: string }
     Pathways:
       type: object
       properties:

@@ -92,6 +92,9 @@ func printChannel(output io.Writer, channel admin.Channel) {
 	fmt.Fprintf(output, "Name\t%s\nID\t%d\nHealth\t%s\nViewers\t%d\n", channel.Name, channel.ID, formatHealth(channel.Health), channel.ViewerCount)
 	fmt.Fprintf(output, "State\t%s\n", channel.State)
 	fmt.Fprintf(output, "Writer\t%s\nStores\t%s\n", cmp.Or(channel.Writer, "-"), cmp.Or(strings.Join(channel.Stores, ", "), "-"))
+	if channel.Region != "" {
+		fmt.Fprintf(output, "Region\t%s\n", channel.Region)
+	}
 	if channel.DealReach != nil {
 		fmt.Fprintf(output, "Deal reach\t%.1f%%\n", 100**channel.DealReach)
 	}

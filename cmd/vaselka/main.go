@@ -38,7 +38,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	addCommandGroup(root, "Operate a cluster:", newUpCommand(), newChannelCommand(), newNodeCommand(), newPathwayCommand(), newAdminTokenCommand(), newCertificateCommand())
+	addCommandGroup(root, "Operate a cluster:", newUpCommand(), newChannelCommand(), newNodeCommand(), newRegionCommand(), newPathwayCommand(), newAdminTokenCommand(), newCertificateCommand())
 	addCommandGroup(root, "Run one node:",
 		newRoleCommand(topology.RoleControl, "Run a control node: an etcd member, the admin API and the cluster page"),
 		newRoleCommand(topology.RoleIngest, "Run an ingest node, which accepts hosts and transcodes their streams"),

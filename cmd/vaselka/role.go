@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+
 	"os"
 	"os/signal"
 	"syscall"
@@ -38,7 +40,10 @@ SIGTERM hands the node's work to other nodes before it exits. SIGHUP reloads its
 				return err
 			}
 		}
-		return process.Run(command.Context())
+		if err := process.Run(command.Context()); !errors.Is(err, node.ErrRegionDrained) {
+			return err
+		}
+		return restartProcess()
 	}
 	return command
 }

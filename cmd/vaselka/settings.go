@@ -30,6 +30,7 @@ func newSetCommand(options *adminOptions) *cobra.Command {
 	thinningSeconds := flags.Int64("thinning-seconds", 0, "`seconds` after a broadcast from which only --thinned-rung is kept; 0 for never")
 	thinnedRung := flags.String("thinned-rung", "", "`rung` that outlasts the thinning; empty for the highest")
 	isSuspended := flags.Bool("suspended", false, "take the channel down: stop its show, refuse its host, and give its recordings only to moderators")
+	region := flags.String("region", "", "`name` of the region that writes and stores the channel, to which a running show moves; empty for the host's")
 	labels := addLabelsFlag(flags)
 	command := adminCall[admin.Channel]{
 		use: "set NAME", summary: "Change the settings that the flags name", arguments: cobra.ExactArgs(1),
@@ -72,6 +73,9 @@ func newSetCommand(options *adminOptions) *cobra.Command {
 			if flags.Changed("suspended") {
 				patch.IsSuspended = isSuspended
 			}
+			if flags.Changed("region") {
+				patch.Region = region
+			}
 			if flags.Changed("labels") {
 				patch.Labels = new(metadata.Labels)
 				if *patch.Labels, err = parseLabels(*labels); err != nil {
@@ -112,6 +116,9 @@ func printSettings(output io.Writer, settings metadata.ChannelSettings) {
 	}
 	if len(settings.Ladder) > 0 {
 		fmt.Fprintf(output, "Setting\tladder %v\n", settings.Ladder)
+	}
+	if settings.Region != "" {
+		fmt.Fprintf(output, "Setting\tregion %s\n", settings.Region)
 	}
 	if settings.IsPublic {
 		fmt.Fprintln(output, "Setting\tpublic")

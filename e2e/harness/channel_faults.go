@@ -12,6 +12,7 @@ import (
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/faults/chaos"
 	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/node/launcher"
 )
 
 // MeasureInterruption returns the longest time between two parts that are not gaps, and the duration of the gaps.
@@ -68,10 +69,14 @@ func StartFaultedChannel(t testing.TB, rung string) *FaultedChannel {
 
 // InjectFault returns when the cluster has recovered.
 func (c *FaultedChannel) InjectFault(t testing.TB, fault NamedFault) {
+	require.NoError(t, c.injector.InjectFault(t.Context(), DescribeTestbed(c.Cluster, c.ChannelName), fault.Fault), fault.Name)
+}
+
+// DescribeTestbed returns a testbed whose faults target the named channel.
+func DescribeTestbed(cluster *launcher.Cluster, channel string) chaos.Testbed {
 	// This host is not run. It only names the channel.
-	hosts := []*encoder.Host{encoder.NewHost(encoder.HostConfig{Channel: c.ChannelName})}
-	testbed := chaos.Testbed{Cluster: c.Cluster, Hosts: hosts, Logger: slog.New(slog.DiscardHandler)}
-	require.NoError(t, c.injector.InjectFault(t.Context(), testbed, fault.Fault), fault.Name)
+	hosts := []*encoder.Host{encoder.NewHost(encoder.HostConfig{Channel: channel})}
+	return chaos.Testbed{Cluster: cluster, Hosts: hosts, Logger: slog.New(slog.DiscardHandler)}
 }
 
 // ReportFault returns the parts from the last one before inject to the partCount-th after it, and logs their interruption.

@@ -35,15 +35,16 @@ const (
 // Config holds the dependencies of the API. The caller runs the directory and the tables.
 type Config struct {
 	// AdminToken has the scope admin.
-	AdminToken   string
-	ScopedTokens *metadata.Table[admin.StoredToken]
-	Directory    *metadata.Directory
-	Roster       *metadata.Roster
-	Channels     *metadata.Channels
-	States       *replication.States
-	UsedCueIDs   *origin.UsedCueIDs
-	Pathways     metadata.Pathways
-	Writers      Writers
+	AdminToken     string
+	ScopedTokens   *metadata.Table[admin.StoredToken]
+	Directory      *metadata.Directory
+	Roster         *metadata.Roster
+	Channels       *metadata.Channels
+	States         *replication.States
+	UsedCueIDs     *origin.UsedCueIDs
+	Pathways       metadata.Pathways
+	DrainedRegions metadata.DrainedRegions
+	Writers        Writers
 	// CueLimits return an error while a channel's cues must not start or change.
 	CueLimits []func(channelName string) error
 	// GetReport returns a node's current status report, or nil.
@@ -134,6 +135,8 @@ func (a *API) listRoutes() []route {
 		newActionRoute("DELETE /v1/nodes/{name}", admin.ScopeAdmin, a.removeNode),
 		newRoute("GET /v1/revoked-certificates", admin.ScopeAdmin, http.StatusOK, a.listRevokedCertificates),
 		newRoute("POST /v1/revoked-certificates", admin.ScopeAdmin, http.StatusNoContent, a.revokeCertificate),
+		newRoute("GET /v1/regions", admin.ScopeRead, http.StatusOK, a.listRegions),
+		newRoute("PATCH /v1/regions/{name}", admin.ScopeAdmin, http.StatusOK, a.updateRegion),
 		newRoute("GET /v1/pathways", admin.ScopeRead, http.StatusOK, a.listPathways),
 		newRoute("PATCH /v1/pathways", admin.ScopeAdmin, http.StatusOK, a.updatePathways),
 		newActionRoute("POST /v1/etcd/defragment", admin.ScopeAdmin, func(request *http.Request) error { return a.DefragmentEtcd(request.Context()) }),

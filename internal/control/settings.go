@@ -14,6 +14,9 @@ import (
 const retentionTimeout = 2 * time.Second
 
 func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (admin.Channel, error) {
+	if err := a.checkChannelRegion(patch.Region); err != nil {
+		return admin.Channel{}, err
+	}
 	makesPrivate := patch.IsPublic != nil && !*patch.IsPublic
 	entry, err := a.Channels.Update(request.Context(), request.PathValue("name"), func(entry channelEntry) (metadata.Channel, error) {
 		entry.Value.EnforcesTokens = entry.Value.EnforcesTokens || a.TokenKeys != nil
@@ -35,6 +38,7 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 		assignIfSet(&settings.ThinningSeconds, patch.ThinningSeconds)
 		assignIfSet(&settings.ThinnedRung, patch.ThinnedRung)
 		assignIfSet(&settings.IsSuspended, patch.IsSuspended)
+		assignIfSet(&settings.Region, patch.Region)
 		assignIfSet(&settings.Labels, patch.Labels)
 		if err := settings.Validate(); err != nil {
 			return entry.Value, newError(http.StatusBadRequest, "%v", err)

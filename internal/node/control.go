@@ -72,6 +72,8 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addCache(scopedTokens)
 	pathways := metadata.NewPathways(node.etcd)
 	node.addCache(pathways)
+	drainedRegions := metadata.NewDrainedRegions(node.etcd)
+	node.addCache(drainedRegions)
 	roster := metadata.NewRoster(node.etcd)
 	node.addCache(roster)
 	usedCueIDs, etcdSpace := origin.NewUsedCueIDs(node.etcd), &metadata.SpaceMonitor{Client: node.etcd}
@@ -84,7 +86,7 @@ func (r *controlRole) setUp(node *Node) error {
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
 		Writers: origin.NewCueClient(node.peerDialer), GetReport: reports.Report,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
-		Pathways: pathways, Roster: roster, DefragmentEtcd: node.etcd.Defragment, VerifyChain: node.authorizer.VerifyChain,
+		Pathways: pathways, DrainedRegions: drainedRegions, Roster: roster, DefragmentEtcd: node.etcd.Defragment, VerifyChain: node.authorizer.VerifyChain,
 		Archive: node.archive, TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(api.ReclaimCueIDs)

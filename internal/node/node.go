@@ -81,6 +81,9 @@ type Node struct {
 	// closeSteps run in reverse order after all tasks have returned.
 	closeSteps []func()
 
+	// regionDrains is nil, or delivers a request to drain the node's region.
+	regionDrains <-chan struct{}
+
 	isDraining atomic.Bool
 	isReady    atomic.Bool
 	// isIsolated, if it is set, reports that the node cannot reach those that its role depends on.
@@ -104,7 +107,7 @@ func New(name topology.Role, flags *pflag.FlagSet, network Network) *Node {
 	return node
 }
 
-// Run runs the node until ctx ends, then drains it and returns nil. It returns early if a component fails.
+// Run runs the node until ctx ends, then drains it and returns nil. It returns early if a component fails, or with ErrRegionDrained.
 func (n *Node) Run(ctx context.Context) error {
 	tasksContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopTasks()
@@ -123,12 +126,16 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.logger.Info("node is starting", "role", n.self.Role, "peer_address", n.self.PeerAddress, "url", n.self.URL)
 
-	ctx, cancel := context.WithCancel(ctx)
+	runContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(tasksContext, cancel)
-	n.runRegistered(ctx)
+	n.runRegistered(runContext)
+	isStopped := runContext.Err() != nil
 	stopTasks()
-	return tasks.Wait()
+	if err := tasks.Wait(); err != nil || isStopped || ctx.Err() != nil {
+		return err
+	}
+	return ErrRegionDrained
 }
 
 func (n *Node) setUp(ctx context.Context) (err error) {
@@ -180,6 +187,7 @@ func (n *Node) connectToEtcd() (err error) {
 		n.directory = metadata.NewDirectory(n.etcd)
 	}
 	n.addCache(n.directory)
+	n.watchDrainedRegions()
 	n.authorizer.Directory = n.directory
 	n.followRevocations()
 	n.addTask(n.reloadCertificate)
@@ -242,7 +250,10 @@ func (n *Node) runRegistered(ctx context.Context) {
 		n.isReady.Store(true)
 		n.logger.Info("node is ready")
 	}
-	<-ctx.Done()
+	select {
+	case <-ctx.Done():
+	case <-n.regionDrains:
+	}
 	if n.ctx.Err() == nil {
 		n.drain(registration)
 	}

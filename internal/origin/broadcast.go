@@ -66,6 +66,7 @@ type broadcast struct {
 	path          encoderPath
 	hostSession   media.HostSession
 	standby       standbySession
+	placement     placement
 	// progressTime is when the newest part was emitted or, if that is later, when its encoder reached this writer.
 	progressTime time.Time
 	// clusterDelayEndTime is the last time at which the cluster may have held the encoder's frames back.
@@ -101,7 +102,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 	now := time.Now()
 	config := packager.Config{Last: writer.Last, FirstSequence: writer.FirstSequence, IdleTimeout: service.config.IdleTimeout}
 	config.InheritedCues, config.InheritedLadder, config.FirstDiscontinuityCount = writer.Cues, writer.Ladder, writer.FirstDiscontinuityCount
-	config.MaxBitrate = service.config.MaxChannelBitrate
+	config.MaxBitrate, config.FencedDuration = service.config.MaxChannelBitrate, writer.FencedDuration
 	config.FindLostRecord, config.WasHostAway, config.InheritedSource = writer.NewestLoaded, writer.IsHostAway, writer.Source
 	config.MaxFirstFrameAge = partlog.StateRetention // An older frame may precede an end that etcd no longer has.
 	config.Clocks = packager.WriterClocks{NodeName: service.config.Self.Name, Offsets: writer.ClockOffsets, ReadStep: func() time.Duration {
@@ -124,7 +125,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		authorizationChecks: make(chan struct{}, 1),
 		packager:            resumed,
 		path:                encoderPath{inputTime: now},
-		progressTime:        now,
+		progressTime:        now.Add(-writer.FencedDuration),
 		streamKeyID:         cmp.Or(resumed.Progress().StreamKeyID, writer.StreamKeyID), // etcd may be behind the log.
 		source:              writer.Source,
 		committed:           resumed.Progress(),
@@ -350,6 +351,7 @@ func (b *broadcast) handleCommit(header *media.Header) {
 		b.service.etcdSpace.RequestRead()
 	}
 	b.confirmStreamKey()
+	b.moveToItsRegion(now)
 	b.acknowledgeRecord(header, record.Progress, delay)
 	b.waiters = slices.DeleteFunc(b.waiters, func(waiter func() bool) bool { return waiter() })
 }

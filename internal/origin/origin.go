@@ -145,6 +145,9 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 	if err != nil {
 		return DescribeAuthenticationError(err)
 	}
+	if s.proxyToRegion(s.drainContext, encoder, channel.Value.Settings.Region) {
+		return nil
+	}
 	var keyIDs []string
 	for _, key := range channel.Value.StreamKeys {
 		keyIDs = append(keyIDs, key.ID())

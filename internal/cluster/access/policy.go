@@ -32,27 +32,27 @@ var policy = map[topology.Role]struct {
 		calls: services{"status": topology.ListRoles(), "broadcast": {origin}, "cues": {origin}},
 	},
 	ingest: {
-		metadata.Permissions{ReadTables: []string{"nodes", "channels"}},
+		metadata.Permissions{ReadTables: []string{"nodes", "regions", "channels"}},
 		services{"ingest": {origin}, "end-sequence": {origin}, "transcode": {ingest}},
 	},
 	origin: {
-		metadata.Permissions{ReadTables: []string{"nodes/upstream", "channels", "floors", "cue-ids"}, WriteTables: []string{"broadcasts", "logs", "webhook-events"}},
+		metadata.Permissions{ReadTables: []string{"nodes/upstream", "regions", "channels", "floors", "cue-ids"}, WriteTables: []string{"broadcasts", "logs", "webhook-events"}},
 		services{"ingest": {origin}, "ingest-forward": {origin}, "end-sequence": {origin}, "log": {origin}},
 	},
 	relay: {
-		metadata.Permissions{ReadTables: []string{"nodes", "roster/origin"}},
-		services{"fanout-media": {origin}, "fanout-barrier": {origin}},
+		metadata.Permissions{ReadTables: []string{"nodes", "regions", "roster/origin"}},
+		services{"fanout-media": {origin, relay}, "fanout-barrier": {origin, relay}},
 	},
 	edge: {
-		metadata.Permissions{ReadTables: []string{"nodes/upstream", "roster/origin", "broadcasts", "catalog", "pathways"}},
+		metadata.Permissions{ReadTables: []string{"nodes/upstream", "regions", "roster/origin", "broadcasts", "catalog", "pathways"}},
 		services{"fanout-media": {origin, relay}, "fanout-barrier": {origin, relay}},
 	},
 	router: {
-		metadata.Permissions{ReadTables: []string{"nodes", "broadcasts", "catalog", "pathways"}},
+		metadata.Permissions{ReadTables: []string{"nodes", "regions", "broadcasts", "catalog", "pathways"}},
 		services{"status": {edge}, "thumbnails": {ingest}},
 	},
 	archiver: {
-		metadata.Permissions{ReadTables: []string{"nodes", "roster/origin", "broadcasts", "channels"}},
+		metadata.Permissions{ReadTables: []string{"nodes", "regions", "roster/origin", "broadcasts", "channels"}},
 		services{"fanout-media": {origin}, "fanout-barrier": {origin}, "origin-spool": {origin}, "status": {edge, router}},
 	},
 }

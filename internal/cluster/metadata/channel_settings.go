@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 )
 
@@ -22,6 +23,8 @@ type ChannelSettings struct {
 	// IsSuspended takes the channel down: it accepts no host, and only moderators get its recordings.
 	IsSuspended bool   `json:"suspended,omitempty"`
 	Labels      Labels `json:"labels,omitempty"`
+	// Region is where the channel's broadcasts are written and stored while that is possible. By default it is the host's.
+	Region string `json:"region,omitempty"`
 	RecordingSettings
 }
 
@@ -29,6 +32,9 @@ type ChannelSettings struct {
 func (s ChannelSettings) Validate() error {
 	if s.SourceDelaySeconds < 0 || s.SourceDelaySeconds > maxSourceDelaySeconds {
 		return fmt.Errorf("source_delay is %v, expected 0 to %d seconds", s.SourceDelaySeconds, maxSourceDelaySeconds)
+	}
+	if s.Region != "" && !topology.IsValidLabel(s.Region) {
+		return fmt.Errorf(`region is %.200q, expected 1 to 128 letters, digits, ".", "-" and "_"`, s.Region)
 	}
 	if err := cmp.Or(s.validate(), s.Labels.Validate()); err != nil {
 		return err

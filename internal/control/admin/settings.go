@@ -20,6 +20,7 @@ type SettingsPatch struct {
 	ThinningSeconds    *int64              `json:"thinning_seconds,omitempty"`
 	ThinnedRung        *string             `json:"thinned_rung,omitempty"`
 	IsSuspended        *bool               `json:"suspended,omitempty"`
+	Region             *string             `json:"region,omitempty"`
 	// Labels replaces all labels.
 	Labels *metadata.Labels `json:"labels,omitempty"`
 }

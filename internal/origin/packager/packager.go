@@ -34,6 +34,8 @@ type Config struct {
 	InheritedCues   []media.Cue
 	InheritedLadder media.Ladder
 	InheritedSource media.Source
+	// FencedDuration is a lower bound on the time since that timeline's last record.
+	FencedDuration time.Duration
 	// FindLostRecord, unless it is nil, returns the newest part or gap from before a new timeline, or nil if none is loaded.
 	// WasHostAway reports that the previous timeline ended in gaps.
 	FindLostRecord func() *media.Header

@@ -22,7 +22,7 @@ func (p *Packager) resumeCaptureOrder(now time.Time) {
 	case p.last != nil:
 		p.publishedTime = now.Add(-p.last.SourceDelay - time.Duration(p.gapCount)*gapDuration)
 	case p.HasStarted():
-		p.source, p.publishedTime = p.config.InheritedSource, now
+		p.source, p.publishedTime = p.config.InheritedSource, now.Add(-p.config.FencedDuration)
 	case p.config.MaxFirstFrameAge > 0:
 		p.publishedTime = now.Add(-p.config.MaxFirstFrameAge)
 	}

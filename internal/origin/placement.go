@@ -1,0 +1,79 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/origin/native"
+)
+
+// A broadcast belongs in the region that its channel's settings name, or else in that of its host. See journal/moving-hosts.md.
+
+const (
+	// hostFollowDelay is how long a host must have been in another region before the broadcast follows it.
+	hostFollowDelay = 5 * time.Second
+	// The interval between two attempts at a handover doubles from the first of these to the second.
+	minHandoverInterval = 5 * time.Second
+	maxHandoverInterval = time.Minute
+)
+
+// placement decides when a writer asks for a handover to another region. It has no I/O and no clock.
+type placement struct {
+	// region is where the broadcast belongs, or empty if that is here.
+	region      string
+	attemptTime time.Time
+	interval    time.Duration
+}
+
+// selectHandoverRegion returns the region to ask now, or "". configuredRegion and hostRegion may be empty.
+func (p *placement) selectHandoverRegion(ownRegion, configuredRegion, hostRegion string, now time.Time) string {
+	region := cmp.Or(configuredRegion, hostRegion)
+	if region == ownRegion {
+		region = ""
+	}
+	if region != p.region {
+		if *p = (placement{region: region, attemptTime: now, interval: minHandoverInterval}); configuredRegion == "" {
+			p.attemptTime = now.Add(hostFollowDelay)
+		}
+	}
+	if region == "" || now.Before(p.attemptTime) {
+		return ""
+	}
+	p.attemptTime, p.interval = now.Add(p.interval), min(2*p.interval, maxHandoverInterval)
+	return region
+}
+
+// moveToItsRegion runs after each commit.
+func (b *broadcast) moveToItsRegion(now time.Time) {
+	config, hostRegion := &b.service.config, ""
+	if config.Self.Region == "" || b.isOver() {
+		return
+	} else if b.session.conn != nil {
+		hostRegion = b.session.conn.Hello.HostRegion
+	}
+	region := b.placement.selectHandoverRegion(config.Self.Region, config.Channels.Cached(b.writer.Channel).Value.Settings.Region, hostRegion, now)
+	if region != "" && topology.ListRegionOrigins(config.Directory, region) != nil {
+		b.logger.Info("handing the broadcast over to another region", "region", region)
+		b.writer.HandOverToRegion(region)
+	}
+}
+
+// proxyToRegion passes an encoder from its host's region to the one that its channel's settings name. It returns false if the
+// encoder must be served here, as when that region does not answer.
+func (s *Service) proxyToRegion(ctx context.Context, encoder *native.EncoderConn, region string) (isServed bool) {
+	hello := &encoder.Hello
+	if region == "" || region == s.config.Self.Region || hello.HostRegion != s.config.Self.Region || encoder.IsForwarded || s.findBroadcast(hello.Channel) != nil {
+		return false
+	}
+	origins := topology.RankNodes(hello.Channel, topology.ListRegionOrigins(s.config.Directory, region))
+	// Each second attempt stays here, because a region that is cut off may still answer this node, and refuse the encoder.
+	if len(origins) == 0 || hello.Attempt%2 == 0 {
+		return false
+	}
+	s.metrics.forwardedCount.Inc()
+	defer s.metrics.forwardedCount.Dec()
+	origin := origins[hello.Attempt/2%uint64(len(origins))]
+	return encoder.Proxy(ctx, native.Peer{Address: origin.PeerAddress, IsDistant: true}, s.config.PeerDialer) == nil
+}
