@@ -4,6 +4,7 @@ package delivery
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -46,30 +47,63 @@ func startViewerRegion(t *testing.T) (*launcher.Cluster, []*launcher.Node) {
 	}
 	require.NoError(t, namespace.RunCommand("", "ip", "route", "replace", "table", "local", "local", "127.1.0.0/16", "dev", "lo",
 		"src", scenario.GetViewerPrefix(number).Addr().Next().String(), "congctl", "cubic"))
-	var nodes []*launcher.Node
-	for _, node := range cluster.Nodes {
-		if node.Region == launcher.FormatRegion(number-1) {
-			nodes = append(nodes, node)
-		}
-	}
+	nodes := listRegionNodes(cluster, launcher.FormatRegion(number-1))
 	cluster.PlaybackURL = nodes[0].URL
 	return cluster, nodes
 }
 
-// dropPackets drops the packets of the connections to nodes that match, and of those that nodes have opened to others.
-func dropPackets(t *testing.T, nodes []*launcher.Node, match string) {
-	var addresses, marks []string
+func listRegionNodes(cluster *launcher.Cluster, region string) []*launcher.Node {
+	return slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *launcher.Node) bool { return node.Region != region })
+}
+
+// formatNodeSets returns the nftables sets of the nodes' connection marks and of their addresses.
+func formatNodeSets(nodes []*launcher.Node) (clients, servers string) {
+	var marks, addresses []string
 	for _, node := range nodes {
-		addresses, marks = append(addresses, node.Host), append(marks, node.CommandPrefix[2]) // It is the argument of --regid.
+		marks, addresses = append(marks, node.CommandPrefix[2]), append(addresses, node.Host) // The mark is the argument of --regid.
 	}
-	require.NoError(t, namespace.RunCommand(fmt.Sprintf(`table ip loss {
-		chain input {
-			type filter hook input priority 0
-			ct mark {%[1]s} ct original ip daddr != {%[2]s} drop
-			ct mark != {%[1]s} %[3]s ct original ip daddr {%[2]s} drop
-		}
+	return "{" + strings.Join(marks, ",") + "}", "{" + strings.Join(addresses, ",") + "}"
+}
+
+func dropConnections(t *testing.T, matches ...string) {
+	table := fmt.Sprintf("table ip loss {\nchain input {\ntype filter hook input priority 0\n%s drop\n}\n}\n", strings.Join(matches, " drop\n"))
+	require.NoError(t, namespace.RunCommand(table, "nft", "--file", "-"))
+}
+
+// dropPackets drops the packets of the connections that nodes have opened to others, and of those to nodes that match.
+func dropPackets(t *testing.T, nodes []*launcher.Node, match string) {
+	clients, servers := formatNodeSets(nodes)
+	dropConnections(t, "ct mark "+clients+" ct original ip daddr != "+servers, "ct mark != "+clients+" "+match+" ct original ip daddr "+servers)
+}
+
+//ci:cores 2
+func TestRelayTakesTheThirdRegionWhileItCannotReachTheWriter(t *testing.T) {
+	t.Parallel()
+	harness.SkipUnlessRoot(t)
+	if !harness.EnterNetworkNamespace(t) {
+		return
 	}
-	`, strings.Join(marks, ","), strings.Join(addresses, ","), match), "nft", "--file", "-"))
+	plan := &scenario.Scenario{Cluster: scenario.Cluster{Links: []scenario.NodeLink{{Between: []string{"region-1", "region-2"}}}}}
+	require.NoError(t, chaos.EnterNamespaces(plan))
+	cluster := harness.StartCluster(t, launcher.Config{
+		RegionCount: 3, ConfigureNode: chaos.NewInjector(plan).ConfigureNode,
+		NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 2, topology.RoleRelay: 1, topology.RoleEdge: 1},
+	})
+	harness.StartChannel(t, cluster, "shop")
+	writerRegion := harness.ReadChannel(t, cluster, "shop").Region
+	index := slices.IndexFunc(cluster.ListNodes(topology.RoleRelay), func(node *launcher.Node) bool { return node.Region != writerRegion })
+	relay, edge := cluster.ListNodes(topology.RoleRelay)[index], cluster.ListNodes(topology.RoleEdge)[index]
+	clients, _ := formatNodeSets([]*launcher.Node{relay, edge})
+	_, servers := formatNodeSets(slices.DeleteFunc(listRegionNodes(cluster, writerRegion), func(node *launcher.Node) bool { return node.Role == topology.RoleControl }))
+	dropConnections(t, "ct mark "+clients+" ct original ip daddr "+servers)
+	for _, expectedDetourCount := range []float64{1, 0} {
+		harness.WaitUntil(t, fmt.Sprint("a playlist with ", expectedDetourCount, " detours"), func() bool {
+			statusCode, _ := harness.FetchURL(t, formatChannelURL(edge, "shop")+"240p.m3u8")
+			return statusCode == http.StatusOK && harness.FetchNodeMetrics(t, relay)["vaselka_fanout_detour_channels"] == expectedDetourCount
+		})
+		require.NoError(t, namespace.RunCommand("", "nft", "flush", "table", "ip", "loss"))
+	}
+	harness.AssertNoDenials(t, cluster)
 }
 
 // watchFramesScript records the longest time between two frames in longestFreezeMs.

@@ -7,15 +7,20 @@ import (
 	"vaselka/internal/cluster/topology"
 )
 
-// detourDelay is how long a relay probes only origins before it also probes the relays of other regions. Most takeovers are shorter.
-const detourDelay = 600 * time.Millisecond
+const (
+	// detourDelay is how long a relay probes only origins before it also probes the relays of other regions. Most takeovers are shorter.
+	detourDelay = 600 * time.Millisecond
+	// edgeDetourDelay leaves the region's relays the time for their own detour, with which the channel crosses only once.
+	edgeDetourDelay = 2500 * time.Millisecond
+)
 
 // selectDetours returns a relay of each other region, which may still reach the writer.
 // Only an edge's demand counts, because two relays would otherwise keep each other searching.
 func (t *tree) selectDetours(now time.Duration, state *channel) (targets []topology.Node) {
 	outageDuration := now - state.route.outageStart()
-	if t.self.Role != topology.RoleRelay || t.self.Region == "" || outageDuration < detourDelay || now < state.search.nextDetourAt ||
-		now-state.lastEdgeBarrierAt > idleChannelTimeout {
+	isDue := t.self.Role == topology.RoleEdge && outageDuration >= edgeDetourDelay ||
+		t.self.Role == topology.RoleRelay && outageDuration >= detourDelay && now-state.lastEdgeBarrierAt <= idleChannelTimeout
+	if !isDue || t.self.Region == "" || now < state.search.nextDetourAt {
 		return nil
 	}
 	state.search.nextDetourAt = now + min(outageDuration/3, maxProbeInterval)

@@ -108,3 +108,40 @@ func TestRelaysEndTheirDetoursWithoutEdges(t *testing.T) {
 		require.Nil(t, relay.channel(), relay.tree.self.Name)
 	}
 }
+
+func TestPayloadsInFlightOnAFailedLinkArriveThroughTheDetour(t *testing.T) {
+	forEachSeed(t, 12, func(t *testing.T, seed uint64) {
+		s := startThreeRegions(t, seed, 1)
+		for _, relay := range s.listNodes(topology.RoleRelay) {
+			relay.laneSendDurations[selectLane(upperRung, true)] = 150 * time.Millisecond
+		}
+		for _, edge := range s.listNodes(topology.RoleEdge) {
+			if edge.tree.self.Region == "region-2" {
+				clear(edge.channel().rungLeases[:])
+			}
+		}
+		s.runFor(5 * time.Second)
+		s.failedLinks[[2]string{"region-0", "region-1"}] = true
+		s.runFor(100 * time.Millisecond)
+		edge := s.nodes["edge-000"]
+		position := edge.channel().window.Last().Position
+		for deadline := s.now + 4*time.Second; !edge.channel().window.FindRecord(position).HasPayload(); s.runFor(100 * time.Millisecond) {
+			require.Less(t, s.now, deadline)
+			edge.tree.requestRungs(s.now, edge.channel(), upperRung, position)
+		}
+	})
+}
+
+func TestEdgesTakeTheThirdRegionWithoutTheirRelays(t *testing.T) {
+	forEachSeed(t, 6, func(t *testing.T, seed uint64) {
+		s := startThreeRegions(t, seed, 1)
+		s.failedLinks[[2]string{"region-1", "region-2"}] = true
+		for _, relay := range s.listNodes(topology.RoleRelay) {
+			if relay.tree.self.Region == "region-2" {
+				relay.pausedUntil = time.Hour
+			}
+		}
+		s.runFor(5 * time.Second)
+		s.requireEdgesStayCurrent()
+	})
+}
