@@ -100,13 +100,8 @@ func (p *poller) wait(timeout time.Duration) (pollResult, error) {
 	return result, nil
 }
 
-// readKernelEvents keeps its Go processor while it blocks, for the same reason as sleep. The runtime then interrupts it every
-// preemptionInterval, which costs more than its monitor thread does with a long timer slack.
+// readKernelEvents keeps its Go processor while it blocks, for the same reason as sleep.
 func (p *poller) readKernelEvents(timeout time.Duration) (int, error) {
-	const preemptionInterval = 10 * time.Millisecond
-	if timeout > preemptionInterval && timerSlack >= time.Millisecond {
-		return unix.EpollWait(p.epollDescriptor, p.kernelEvents, roundUpToMilliseconds(timeout))
-	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT,
 		uintptr(p.epollDescriptor), uintptr(unsafe.Pointer(&p.kernelEvents[0])), uintptr(len(p.kernelEvents)),
 		uintptr(roundUpToMilliseconds(timeout)), 0, 0)
