@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
@@ -47,6 +48,7 @@ type Client struct {
 	// PrefersNearestMember is for members in several regions, and must be set before any use. A request through a distant follower
 	// crosses between regions once more. In one region it would only add connections.
 	PrefersNearestMember bool
+	newestRace           atomic.Pointer[memberRace]
 	searchTime           atomic.Pointer[time.Time]
 
 	members []*member
@@ -198,6 +200,7 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 // A write that a member has forwarded to a dead leader is lost without an error, and so is every duplicate until the
 // election ends. An overdue write is therefore repeated only after a linearizable read. The read ends with the
 // election, finds a member that works, and under overload waits behind the write, which is then not repeated at all.
+// Between regions that read is too slow, so the write is also repeated if the leader changes, or another member answers a ping first.
 //
 // If isRepeated, a response with a failed comparison does not prove that the transaction had no effect.
 func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverpb.TxnRequest) (response *etcdserverpb.TxnResponse, isRepeated bool, err error) {
@@ -207,7 +210,9 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	results, previous := make(chan attempt[*etcdserverpb.TxnResponse]), c.history.getNewest()
-	for memberIndex, failureCount, repeatCount := int(c.preferredIndex.Load()), 0, 0; ; {
+	memberIndex := int(c.preferredIndex.Load())
+	nearerIndexes := c.findNearerMember(ctx, memberIndex)
+	for failureCount, repeatCount := 0, 0; ; {
 		startAttempt(ctx, c, memberIndex, func(ctx context.Context, member *member) (*etcdserverpb.TxnResponse, error) {
 			return member.Txn(ctx, transaction)
 		}, results)
@@ -220,12 +225,19 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 		select {
 		case <-readEnded:
 			memberIndex, repeatCount = int(c.preferredIndex.Load()), repeatCount+1
+		case memberIndex = <-nearerIndexes:
+			readTimer.Stop()
+			repeatCount++
 		case result := <-results:
 			if readTimer.Stop(); result.err == nil {
 				if failureCount+repeatCount > 0 {
 					c.preferredIndex.Store(int32(result.memberIndex))
 				}
 				return result.response, failureCount+repeatCount > 0, c.checkResponse(ctx, result.response.Header, previous)
+			}
+			if errors.Is(result.err, rpctypes.ErrGRPCLeaderChanged) {
+				memberIndex, repeatCount = result.memberIndex, repeatCount+1
+				continue
 			}
 			if failureCount++; failureCount == len(c.members) {
 				return nil, false, fmt.Errorf("%w: %w", ErrUnavailable, result.err)

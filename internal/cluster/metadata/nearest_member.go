@@ -8,8 +8,11 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// searchInterval separates the searches of a client with PrefersNearestMember.
-const searchInterval = 5 * time.Second
+const (
+	// searchInterval separates the searches of a client with PrefersNearestMember.
+	searchInterval    = 5 * time.Second
+	maxLocalRoundTrip = 20 * time.Millisecond
+)
 
 // startNearestMemberSearch makes the nearest member the preferred one, if it has a quorum. A distant leader would answer as soon, but a
 // client of the nearest member loses no request and no watch with another region.
@@ -21,16 +24,52 @@ func (c *Client) startNearestMemberSearch(ctx context.Context) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 		defer cancel()
-		read := NewTable[string](c, historyTableName).buildGetRequest(historyKey)
-		localRead := &etcdserverpb.RangeRequest{Key: read.Key, Serializable: true}
-		nearest := c.raceMembers(ctx, &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{buildReadOperation(localRead)}})
+		nearest := c.pingMembers(ctx)
 		if nearest.err != nil || nearest.memberIndex == int(c.preferredIndex.Load()) {
 			return
 		}
-		if _, err := c.members[nearest.memberIndex].Range(ctx, read); err == nil {
+		if _, err := c.members[nearest.memberIndex].Range(ctx, NewTable[string](c, historyTableName).buildGetRequest(historyKey)); err == nil {
 			c.preferredIndex.Store(int32(nearest.memberIndex))
 		}
 	}()
+}
+
+// memberRace is one call of pingMembers. done is closed once result is set.
+type memberRace struct {
+	startedAt time.Time
+	done      chan struct{}
+	result    attempt[*etcdserverpb.TxnResponse]
+}
+
+// findNearerMember returns a channel that receives the index of the first member to answer a ping, unless that is memberIndex. It shows
+// within one round trip that the preferred member is silent. Concurrent writes share their pings.
+func (c *Client) findNearerMember(ctx context.Context, memberIndex int) <-chan int {
+	if !c.PrefersNearestMember {
+		return nil
+	}
+	race := c.newestRace.Load()
+	if race == nil || time.Since(race.startedAt) > minProbeInterval {
+		race = &memberRace{startedAt: time.Now(), done: make(chan struct{})}
+		c.newestRace.Store(race)
+		go func() {
+			defer close(race.done)
+			race.result = c.pingMembers(context.WithoutCancel(ctx))
+		}()
+	}
+	indexes := make(chan int, 1)
+	go func() {
+		// Members of one region answer in any order.
+		if <-race.done; race.result.err == nil && race.result.memberIndex != memberIndex && time.Since(race.startedAt) > maxLocalRoundTrip {
+			indexes <- race.result.memberIndex
+		}
+	}()
+	return indexes
+}
+
+func (c *Client) pingMembers(ctx context.Context) attempt[*etcdserverpb.TxnResponse] {
+	read := NewTable[string](c, historyTableName).buildGetRequest(historyKey)
+	read.Serializable = true
+	return c.raceMembers(ctx, &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{buildReadOperation(read)}})
 }
 
 // raceMembers sends a transaction of serializable reads to all members, and returns the first success or the last failure.

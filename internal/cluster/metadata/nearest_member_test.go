@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/metadatatest"
@@ -73,5 +75,44 @@ func TestSelectionDeliversANewKeyWithoutALeader(t *testing.T) {
 		require.False(t, selection.ConfirmationTime().After(addedAt), "a value that may be old was confirmed")
 		hasLeader.Store(true)
 		selection.readConfirmedEntries(t)
+	})
+}
+
+func TestWriteLeavesASilentMemberAfterOneRoundTrip(t *testing.T) {
+	memnet.RunTest(t, func(t *testing.T) {
+		const distantDelay = 40 * time.Millisecond
+		etcd := metadatatest.StartEtcdInMemory(t)
+		near, far := startProxy(t, etcd.Address), startProxy(t, etcd.Address)
+		far.delay = distantDelay
+		client := newProxiedClient(t, etcd, near, far)
+		client.PrefersNearestMember = true
+		require.NoError(t, metadata.SendProbe(t.Context(), client))
+		time.Sleep(time.Second)
+		near.pause()
+		defer near.resume()
+		startedAt := time.Now()
+		_, isSwapped, err := metadata.NewTable[int](client, "numbers").CompareAndSwap(t.Context(), "a", 0, 7)
+		require.NoError(t, err)
+		require.True(t, isSwapped)
+		require.Less(t, time.Since(startedAt), 200*time.Millisecond, "the write waited for its timeout")
+	})
+}
+
+func TestWriteIsRepeatedAtTheSameMemberWhenTheLeaderChanges(t *testing.T) {
+	memnet.RunTest(t, func(t *testing.T) {
+		var failureCount atomic.Int32
+		failWrites := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			if _, isTransaction := request.(*etcdserverpb.TxnRequest); isTransaction && failureCount.Add(1) <= 2 {
+				return status.Error(codes.Unavailable, "etcdserver: leader changed")
+			}
+			return invoke(ctx, method, request, reply, conn, options...)
+		}
+		etcd := metadatatest.StartEtcdInMemory(t)
+		client, err := metadata.NewClient([]string{etcd.Address}, etcd.TLSConfig, slog.New(slog.DiscardHandler), grpc.WithContextDialer(memnet.Dial), grpc.WithUnaryInterceptor(failWrites))
+		require.NoError(t, err)
+		t.Cleanup(client.Close)
+		_, isSwapped, err := metadata.NewTable[int](client, "numbers").CompareAndSwap(t.Context(), "a", 0, 7)
+		require.NoError(t, err)
+		require.True(t, isSwapped)
 	})
 }

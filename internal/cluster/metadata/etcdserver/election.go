@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -28,11 +29,12 @@ const (
 	redialDelay      = 10 * time.Millisecond
 )
 
-// leaderMonitor starts an election when the leader's process has ended. An election is safe at any time.
+// leaderMonitor starts an election when the leader's process has ended, or its heartbeats have. An election is safe at any time.
 type leaderMonitor struct {
 	server *etcdserver.EtcdServer
 	// dialPeer completes a TLS handshake with a Raft listener.
-	dialPeer func(ctx context.Context, address string) (net.Conn, error)
+	dialPeer   func(ctx context.Context, address string) (net.Conn, error)
+	heartbeats *heartbeats
 }
 
 func (m leaderMonitor) run(ctx context.Context) {
@@ -40,7 +42,7 @@ func (m leaderMonitor) run(ctx context.Context) {
 		leaderChanged, leader := m.server.LeaderChangedNotify(), m.server.Leader()
 		leaderContext, cancel := context.WithCancel(ctx)
 		if leader != 0 && leader != m.server.MemberID() {
-			go m.replaceAfterExit(leaderContext, leader)
+			go m.replaceAfterFailure(leaderContext, leader)
 		}
 		select {
 		case <-leaderChanged:
@@ -50,19 +52,17 @@ func (m leaderMonitor) run(ctx context.Context) {
 	}
 }
 
-// replaceAfterExit lets the running members campaign once each, in the order of their IDs, until ctx ends.
-func (m leaderMonitor) replaceAfterExit(ctx context.Context, leader types.ID) {
-	m.waitForExit(ctx, leader)
-	for _, member := range m.server.Cluster().Members() {
+// replaceAfterFailure lets the running members campaign once each, in an order that all agree on, until ctx ends.
+func (m leaderMonitor) replaceAfterFailure(ctx context.Context, leader types.ID) {
+	m.waitForFailure(ctx, leader)
+	for _, member := range m.heartbeats.rankSuccessors(leader, m.server.MemberID(), m.listVoters()) {
 		if member.ID == m.server.MemberID() {
 			break
 		}
-		if member.ID != leader {
-			m.waitForCampaign(ctx, member)
-		}
+		m.waitForCampaign(ctx, member)
 	}
 	if ctx.Err() == nil {
-		m.server.Logger().Warn("the leader's process has ended; starting an election")
+		m.server.Logger().Warn("the leader's process has ended or is silent; starting an election")
 		// After a failure, Raft's own timeout starts the election.
 		_ = m.server.Process(ctx, &raftpb.Message{
 			Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(leader)), To: new(uint64(m.server.MemberID())), Term: new(m.server.Term()),
@@ -77,6 +77,25 @@ func (m leaderMonitor) waitForCampaign(ctx context.Context, member *membership.M
 		_ = conn.Close()
 		wait.Sleep(ctx, campaignInterval)
 	}
+}
+
+func (m leaderMonitor) listVoters() []*membership.Member {
+	return slices.DeleteFunc(m.server.Cluster().Members(), func(member *membership.Member) bool { return member.IsLearner })
+}
+
+// waitForFailure returns when the leader has exited or is silent, or ctx ends.
+func (m leaderMonitor) waitForFailure(ctx context.Context, leader types.ID) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if m.heartbeats.received != nil {
+		go func() {
+			defer cancel()
+			for wait.Sleep(ctx, redialDelay) && !m.heartbeats.isLeaderSilent(leader, m.listVoters(), time.Now()) {
+				continue
+			}
+		}()
+	}
+	m.waitForExit(ctx, leader)
 }
 
 // waitForExit holds a connection to the member until its port refuses one, or ctx ends.

@@ -24,6 +24,7 @@ func (m *Member) servePeers() (io.Closer, error) {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc(statusPath, m.serveStatus)
+	mux.HandleFunc(heartbeatPath, m.serveHeartbeats)
 	mux.HandleFunc(copyPath, m.serveCopy)
 	mux.HandleFunc(withdrawalPath, m.serveWithdrawal)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {

@@ -104,7 +104,7 @@ func Start(config Config) (*embed.Etcd, error) {
 	etcdConfig.ServiceRegister = config.onServe
 	etcdConfig.EnableGRPCGateway = false
 
-	// Takeovers need etcd, so its own failover is twice as fast as the default. It suits an RTT of up to 50 ms.
+	// Takeovers need etcd, so its own failover is twice as fast as the default.
 	etcdConfig.TickMs, etcdConfig.ElectionMs = 50, 500
 	etcdConfig.AutoCompactionMode, etcdConfig.AutoCompactionRetention = embed.CompactorModePeriodic, metadata.CompactionInterval.String()
 	etcdConfig.QuotaBackendBytes = config.QuotaBytes

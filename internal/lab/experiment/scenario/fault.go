@@ -98,6 +98,8 @@ const (
 	TargetRouter   Target = "router"
 	TargetControl  Target = "control"
 	TargetArchiver Target = "archiver"
+	// TargetLeader is the control node that leads etcd.
+	TargetLeader Target = "leader"
 	// TargetZone is every node in the writer's zone.
 	TargetZone Target = "zone"
 	// TargetRegion is every node in the writer's region.
@@ -178,7 +180,8 @@ func (s *Scenario) validateFault(v *validator, index int) {
 	}
 	for targetIndex, target := range fault.Targets {
 		requireOneOf(v, fmt.Sprintf("%stargets[%d]", path, targetIndex), target, TargetWriter, TargetStore,
-			TargetSuccessor, TargetIngest, TargetRelay, TargetEdge, TargetRouter, TargetControl, TargetArchiver, TargetZone, TargetRegion, TargetOrigins, TargetAll)
+			TargetSuccessor, TargetIngest, TargetRelay, TargetEdge, TargetRouter, TargetControl, TargetArchiver,
+			TargetLeader, TargetZone, TargetRegion, TargetOrigins, TargetAll)
 	}
 	isSet := func(key string, actions ...Action) bool {
 		_, isPresent := v.lines[path+key]

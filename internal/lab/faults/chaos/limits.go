@@ -33,6 +33,8 @@ func (j *injection) limits() history.Limits {
 		return history.Limits{PartInterval: crashPartInterval, ViewerInterval: failedLinkTime, IsLossless: true}
 	case j.isRegionFault():
 		return history.Limits{PartInterval: lostRegionPartInterval, OtherPartInterval: crashPartInterval}
+	case j.scenario.Cluster.RegionCount > 1 && slices.Equal(j.fault.Targets, []scenario.Target{scenario.TargetWriter, scenario.TargetLeader}):
+		return history.Limits{PartInterval: regionalZonePartInterval, IsLossless: true}
 	case j.scenario.Cluster.RegionCount < 2 || !limits.IsLossless || limits.PartInterval == 0:
 	case slices.Contains(j.fault.Targets, scenario.TargetZone):
 		limits.PartInterval = regionalZonePartInterval

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/experiment/usage"
 	"vaselka/internal/node/launcher"
 )
 
@@ -29,7 +31,7 @@ func (j *injection) reserveNodes(ctx context.Context) error {
 	defer j.mutex.Unlock()
 	var selected []*launcher.Node
 	for _, target := range j.fault.Targets {
-		candidates := slices.DeleteFunc(j.listCandidates(target, channel), func(node *launcher.Node) bool {
+		candidates := slices.DeleteFunc(j.listCandidates(ctx, target, channel), func(node *launcher.Node) bool {
 			return j.busyNodes[node] || slices.Contains(selected, node)
 		})
 		if len(candidates) == 0 {
@@ -87,7 +89,7 @@ func (j *injection) readChannel(ctx context.Context, name string) (channel admin
 	return channel, err
 }
 
-func (j *injection) listCandidates(target scenario.Target, channel admin.Channel) []*launcher.Node {
+func (j *injection) listCandidates(ctx context.Context, target scenario.Target, channel admin.Channel) []*launcher.Node {
 	writer := j.Cluster.FindNode(channel.Writer)
 	switch target {
 	case scenario.TargetWriter:
@@ -103,6 +105,8 @@ func (j *injection) listCandidates(target scenario.Target, channel admin.Channel
 		return j.filterNodes(func(node *launcher.Node) bool {
 			return node.IngestAddress != "" && node.IngestAddress == j.host.ServerAddress()
 		})
+	case scenario.TargetLeader:
+		return j.filterNodes(func(node *launcher.Node) bool { return node.Role == topology.RoleControl && isEtcdLeader(ctx, node) })
 	case scenario.TargetZone:
 		return j.filterNodes(func(node *launcher.Node) bool {
 			return writer != nil && node.Region == writer.Region && node.Zone == writer.Zone
@@ -126,6 +130,12 @@ func (j *injection) listCandidates(target scenario.Target, channel admin.Channel
 		return carriers
 	}
 	return j.Cluster.ListNodes(role)
+}
+
+// isEtcdLeader is false for a node that does not answer.
+func isEtcdLeader(ctx context.Context, node *launcher.Node) bool {
+	metrics, _ := usage.ScrapeMetrics(ctx, &http.Client{Timeout: time.Second}, node.URL)
+	return metrics["etcd_server_is_leader"] == 1
 }
 
 func (i *Injector) filterNodes(isIncluded func(*launcher.Node) bool) []*launcher.Node {
