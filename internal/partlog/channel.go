@@ -34,7 +34,7 @@ type channel struct {
 	referredAt   time.Duration
 	// endObservedAt is when this node first observed the state's EndSequence, or an earlier time that the end is known to precede.
 	endObservedAt time.Duration
-	// revokedGeneration is the highest generation for which this node, as an arbiter, grants no lease.
+	// revokedGeneration is the highest generation for which this node, as an arbiter or a restarted member, extends no lease.
 	revokedGeneration uint64
 	playlistStart     playlistStart
 

@@ -24,6 +24,8 @@ type follower struct {
 	knownDiscontinuityCount uint64
 	// confirmed is the latest probe that the member answered unsealed.
 	confirmed Probe
+	// successorConfirmedAt is when the latest probe was sent that a later process of the member's node answered unsealed.
+	successorConfirmedAt time.Duration
 	// coveredAt is when the newest request was sent that the member's node has answered since, for any channel.
 	coveredAt time.Duration
 	// firstReplicaID identifies a replica that answered before the member could have forgotten a seal, or is 0.
@@ -100,6 +102,9 @@ func (w *Writer) handleAcknowledgement(message *Message) {
 	}
 	f := followers[index]
 	f.isLost = f.isLost || message.Status != StatusOK
+	if message.Status == StatusRestarted && message.Probe.Round != 0 {
+		w.extendLease(f, message.Probe)
+	}
 	if message.Status == StatusRefused || message.Status == StatusRestarted {
 		return
 	}

@@ -1,6 +1,7 @@
 package partlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 // etcd, or from all members. A generation may also name arbiters, which are origins that store nothing for it. Its
 // writer then passes barriers only for arbitratedLeaseDuration after that evidence, or after a grant from half of the
 // arbiters. A takeover that has stopped the grants at the others waits for just that time. See journal/fencing.md.
+//
+// A member that has restarted has forgotten any seal. Its new process can still extend the long lease, but only without an interruption.
+// A takeover therefore needs one process that has refused the writer for the whole fence delay.
 
 // maxArbiterCount leaves both the writer and a takeover their quorum after the loss of one zone.
 const maxArbiterCount = 3
@@ -32,6 +36,8 @@ func calculateFenceDelay(duration time.Duration) time.Duration { return duration
 type lease struct {
 	// leaseStart is the last time at which no takeover can have started its fence delay.
 	leaseStart time.Duration
+	// extendedAt is leaseStart with the answers of restarted members.
+	extendedAt time.Duration
 	arbiters   []string
 	// grantTimes holds, for each arbiter, when the last request that it granted was sent.
 	grantTimes [maxArbiterCount]time.Duration
@@ -54,9 +60,26 @@ func (w *Writer) updateLeaseStart() {
 	}
 }
 
+// extendLease handles a probe that a later process of f's node has answered unsealed.
+func (w *Writer) extendLease(f *follower, probe Probe) {
+	if w.isFrozen() || w.node.readClock() >= w.findLeaseEnd() {
+		return
+	}
+	f.successorConfirmedAt = max(f.successorConfirmedAt, probe.SentAt)
+	allConfirmedAt := probe.SentAt
+	for _, other := range w.listProbedFollowers() {
+		allConfirmedAt = min(allConfirmedAt, max(other.confirmed.SentAt, other.successorConfirmedAt))
+	}
+	w.extendedAt = max(w.extendedAt, allConfirmedAt)
+}
+
+func (w *Writer) findLongLeaseEnd() time.Duration {
+	return max(w.leaseStart, w.extendedAt) + leaseDuration
+}
+
 // findLeaseEnd returns the time from which the writer may not confirm a barrier.
 func (w *Writer) findLeaseEnd() time.Duration {
-	end := min(w.leaseStart+leaseDuration, w.findRegionLeaseEnd())
+	end := min(w.findLongLeaseEnd(), w.findRegionLeaseEnd())
 	if len(w.arbiters) == 0 {
 		return end
 	}
@@ -96,41 +119,61 @@ func (n *Node) handleLeaseRequest(request *Message) {
 
 func (c *channel) handleLeaseRevocation(request *Message) {
 	c.revokedGeneration = max(c.revokedGeneration, request.Key.Generation)
-	c.node.reply(request, &Message{Type: TypeLeaseRevoked})
+	c.node.reply(request, &Message{Type: TypeLeaseRevoked, Probe: request.Probe, TargetBootID: request.Sender.BootID})
 }
 
-// leaseRevocation is a takeover's side.
+// leaseRevocation is a takeover's side. It begins once neither etcd nor all members can renew the lease.
 type leaseRevocation struct {
-	revokedArbiters []string
-	// revokedAt is when they became a quorum, or 0.
-	revokedAt time.Duration
+	memberRefusals, arbiterRefusals refusalSpans
 }
+
+// refusalSpans holds, for each process, a period throughout which it was running and refused the writer.
+type refusalSpans map[Member]refusalSpan
+
+type refusalSpan struct {
+	firstReceivedAt, lastRequestedAt time.Duration
+}
+
+// recordRefusal takes a reply that echoes its request's Probe.
+func (t *takeover) recordRefusal(spans *refusalSpans, message *Message) {
+	if !t.canRevokeLease() || message.TargetBootID != t.node.self.BootID {
+		return
+	}
+	if *spans == nil {
+		*spans = refusalSpans{}
+	}
+	span := (*spans)[message.Sender]
+	(*spans)[message.Sender] = refusalSpan{cmp.Or(span.firstReceivedAt, t.node.readClock()), max(span.lastRequestedAt, message.Probe.SentAt)}
+}
+
+// outlastLease reports whether count processes have refused at once, for as long as a lease of the given duration takes to expire.
+func (s refusalSpans) outlastLease(duration time.Duration, count int) bool {
+	for _, latest := range s {
+		overlapCount := 0
+		for _, span := range s {
+			if span.firstReceivedAt <= latest.firstReceivedAt && span.lastRequestedAt >= latest.firstReceivedAt+calculateFenceDelay(duration) {
+				overlapCount++
+			}
+		}
+		if overlapCount >= count {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *takeover) canRevokeLease() bool { return t.channel.state.IsClosing && t.firstReportAt != 0 }
 
 func (t *takeover) revokeLease() {
 	for _, name := range t.channel.state.Arbiters {
-		if !slices.Contains(t.revokedArbiters, name) {
-			t.node.send(name, &Message{Type: TypeLeaseRevocation, Key: t.key})
-		}
+		t.node.send(name, &Message{Type: TypeLeaseRevocation, Key: t.key, Probe: Probe{SentAt: t.node.readClock()}})
 	}
 }
 
-func (t *takeover) handleLeaseRevoked(arbiterName string) {
-	if slices.Contains(t.revokedArbiters, arbiterName) {
-		return
-	}
-	if t.revokedArbiters = append(t.revokedArbiters, arbiterName); len(t.revokedArbiters) == calculateRevocationQuorum(len(t.channel.state.Arbiters)) {
-		t.revokedAt = t.node.readClock()
-	}
-}
-
-// isLeaseExpired may be called once a member has reported.
 func (t *takeover) isLeaseExpired() bool {
-	if t.intentAt == 0 { // etcd still renews the lease.
-		return false
-	}
-	now, renewedUntil := t.node.readClock(), max(t.firstReportAt, t.intentAt)
-	return now-renewedUntil >= calculateFenceDelay(t.channel.state.LeaseDuration) ||
-		t.revokedAt != 0 && now-max(renewedUntil, t.revokedAt) >= calculateFenceDelay(arbitratedLeaseDuration)
+	state := &t.channel.state
+	return t.memberRefusals.outlastLease(state.LeaseDuration, 1) ||
+		t.arbiterRefusals.outlastLease(arbitratedLeaseDuration, calculateRevocationQuorum(len(state.Arbiters)))
 }
 
 // selectArbiters returns the arbiters of the generation that follows previous. Two members need none, because each of

@@ -46,9 +46,9 @@ const (
 	TypeLocate
 	TypeLocateReply
 
-	// TypeSeal seals a member: TargetBootID, FirstIndex.
+	// TypeSeal seals a member: TargetBootID, FirstIndex, Probe.
 	TypeSeal
-	// TypeReport answers it: Status, SyncedCount, CommittedCount, and the last synced record's header in Headers.
+	// TypeReport echoes Probe for the process TargetBootID: Status, SyncedCount, CommittedCount, and the last synced record's header in Headers.
 	TypeReport
 	// TypeCopy stores a Record of a generation that is being closed, and TypeCopyReply confirms its Index.
 	TypeCopy
@@ -70,7 +70,7 @@ const (
 	// TypeLeaseRequest asks an arbiter to extend the writer's lease, and TypeLeaseGrant echoes its Probe.
 	TypeLeaseRequest
 	TypeLeaseGrant
-	// TypeLeaseRevocation stops an arbiter's grants for the generation, and TypeLeaseRevoked confirms that.
+	// TypeLeaseRevocation stops an arbiter's grants for the generation, and TypeLeaseRevoked echoes its Probe for the process TargetBootID.
 	TypeLeaseRevocation
 	TypeLeaseRevoked
 

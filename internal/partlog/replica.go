@@ -62,7 +62,11 @@ func (c *channel) admitWriterRequest(request *Message) *replica {
 		r, status = nil, StatusRefused
 	}
 	if r == nil {
-		c.node.reply(request, &Message{Type: TypeAcknowledge, Status: status})
+		response := &Message{Type: TypeAcknowledge, Status: status}
+		if generation := request.Key.Generation; status == StatusRestarted && generation > c.revokedGeneration && generation >= c.state.Generation {
+			response.Probe = request.Probe
+		}
+		c.node.reply(request, response)
 		return nil
 	}
 	if !c.state.IsClosing && request.Index == 0 { // A writer that stays in a closing generation, or receives nothing, cannot commit, although it runs.
@@ -121,10 +125,12 @@ func (c *channel) handleSeal(request *Message) {
 	result := report{status: status}
 	if r != nil {
 		result = c.sealReplica(r)
+	} else if status == StatusRestarted {
+		c.revokedGeneration = max(c.revokedGeneration, request.Key.Generation)
 	}
 	response := &Message{
 		Type: TypeReport, Status: result.status, SyncedCount: result.syncedCount, CommittedCount: result.committedCount,
-		DiscontinuityCount: result.discontinuityCount,
+		DiscontinuityCount: result.discontinuityCount, Probe: request.Probe, TargetBootID: request.Sender.BootID,
 	}
 	if result.last != nil {
 		response.Headers = []*media.Header{result.last}

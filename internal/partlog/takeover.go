@@ -46,8 +46,6 @@ type takeover struct {
 	sealSentAt time.Duration
 	// firstReportAt is when the first member was known to refuse the writer.
 	firstReportAt time.Duration
-	// intentAt is when the takeover first found the intent in etcd, or 0.
-	intentAt time.Duration
 	leaseRevocation
 	regionFence
 	copier tailCopier
@@ -89,13 +87,14 @@ func (t *takeover) receive(message *Message) {
 		// A refusal comes from a member that knows a later generation, which this node is about to observe.
 		if index := c.state.findMember(message.Sender.Name); index >= 0 && t.reports != nil && message.Status != StatusRefused {
 			t.addReport(index, decodeReport(message))
+			t.recordRefusal(&t.memberRefusals, message)
 		}
 	case TypeListReply:
 		if index := slices.IndexFunc(message.Headers, isEnd); index >= 0 && c.state.lacksEndHeader() {
 			t.storedEnd = message.Headers[index]
 		}
 	case TypeLeaseRevoked:
-		t.handleLeaseRevoked(message.Sender.Name)
+		t.recordRefusal(&t.arbiterRefusals, message)
 	default:
 		t.copier.receive(message)
 	}
@@ -137,9 +136,7 @@ func (t *takeover) advance() {
 			t.openGeneration(t.abandonGeneration())
 		}
 	case c.state.IsClosing || t.reports != nil:
-		if t.isQueued = false; c.state.IsClosing && t.intentAt == 0 {
-			t.intentAt = t.node.readClock()
-		}
+		t.isQueued = false
 		t.endStep(&t.timing.Intent)
 		t.sealMembers()
 		t.closeGeneration()
@@ -191,7 +188,7 @@ func (t *takeover) sealMembers() {
 	}
 	isDue := now-t.sealSentAt >= t.node.getRetryInterval()
 	if isDue {
-		if t.sealSentAt != 0 && c.state.IsClosing { // Most takeovers need only one round of seals, and no connection to an arbiter.
+		if t.sealSentAt != 0 && t.canRevokeLease() { // Most takeovers need only one round of seals, and no connection to an arbiter.
 			t.revokeLease()
 		}
 		t.sealSentAt = now
@@ -199,11 +196,11 @@ func (t *takeover) sealMembers() {
 	for index, member := range c.state.Members {
 		if member.IsRemoved {
 			t.addReport(index, &report{status: StatusRestarted})
-		} else if isDue && t.reports[index] == nil {
+		} else if isDue && (t.reports[index] == nil || !t.intersectsEveryQuorum(isAnyReport)) {
 			if c.state.lacksEndHeader() { // The list arrives before the report.
 				t.node.send(member.Name, &Message{Type: TypeList, Key: t.key})
 			}
-			t.node.send(member.Name, &Message{Type: TypeSeal, Key: t.key, TargetBootID: member.BootID, FirstIndex: c.state.FirstIndex})
+			t.node.send(member.Name, &Message{Type: TypeSeal, Key: t.key, TargetBootID: member.BootID, FirstIndex: c.state.FirstIndex, Probe: Probe{SentAt: now}})
 		}
 	}
 }
@@ -263,6 +260,8 @@ func (t *takeover) intersectsEveryQuorum(isSelected func(*report) bool) bool {
 	return selectedCount > len(t.reports)-copyCount
 }
 
+func isAnyReport(*report) bool { return true }
+
 // shouldAbandon reports whether the old writer is fenced, and no further report is worth waiting for.
 func (t *takeover) shouldAbandon() bool {
 	restartedCount := 0
@@ -278,7 +277,7 @@ func (t *takeover) shouldAbandon() bool {
 		return false
 	}
 	isWriterGone := t.reports[0] != nil && t.reports[0].status == StatusRestarted
-	isFenced := isWriterGone || t.intersectsEveryQuorum(func(*report) bool { return true }) || t.isLeaseExpired()
+	isFenced := isWriterGone || t.intersectsEveryQuorum(isAnyReport) || t.isLeaseExpired()
 	return isFenced && (restartedCount >= copyCount || t.node.measureSilence(t.firstReportAt) >= failureTimeout)
 }
 

@@ -219,7 +219,7 @@ func (w *Writer) Release() {
 // without a barrier, and a new timeline is numbered above the sequence limit.
 func (w *Writer) commitRecords() {
 	now := w.node.readClock()
-	if w.updateLeaseStart(); w.isFrozen() || now-w.leaseStart >= leaseDuration || now >= w.findRegionLeaseEnd() {
+	if w.updateLeaseStart(); w.isFrozen() || now >= w.findLongLeaseEnd() || now >= w.findRegionLeaseEnd() {
 		return
 	}
 	for end := w.selectQuorumValue(func(f *follower) uint64 { return f.syncedCount }); w.committedCount < end; {

@@ -170,3 +170,61 @@ func TestWriterWithoutOtherStoresServesItsRecordsOnlyWhileEtcdNamesIt(t *testing
 		}
 	})
 }
+
+func TestChannelOutlastsTheRestartOfAStoreWithoutEtcd(t *testing.T) {
+	forEachSettledWorld(t, func(w *world, c *channel) {
+		w.blockEtcd(w.hosts, time.Hour)
+		members := c.listMembers()
+		store := members[1+slices.IndexFunc(members[1:], func(h *host) bool { return h.identity.Name != c.state.RequiredStore })]
+		for range 2 {
+			store.kill(w.drawEvent(0.5))
+			w.schedule(w.drawDuration(10*time.Millisecond, 4*time.Second), store.start)
+			outage := c.measureLongestOutage(12 * time.Second)
+			w.require(outage < 500*time.Millisecond, "the channel stopped for %v", outage)
+		}
+	})
+}
+
+// The third member is the only node that both sides of a partition reach. It restarts at any time during the takeover, and then
+// hears only the writer. The origins that take over start too late to be arbiters, so the long lease decides.
+func TestRestartedMemberExtendsNoLeaseThatATakeoverHasOutlasted(t *testing.T) {
+	t.Parallel()
+	replacedCount := 0
+	for seed := range uint64(60) {
+		w := newWorld(seed)
+		if len(w.hosts) < 5 {
+			continue
+		}
+		w.faultsEndedAt, w.channels = 1, w.channels[:1]
+		c, outside := w.channels[0], w.hosts[3:]
+		require.NotPanics(t, func() {
+			for _, h := range w.hosts[:3] {
+				h.capacity = 100
+				h.start()
+			}
+			c.startWorkload()
+			w.runUntil(5 * time.Second)
+			members, timeline := c.listMembers(), c.state.Timeline
+			w.blockEtcd(members, time.Hour)
+			for _, h := range outside {
+				for _, inside := range members[:2] {
+					w.blockLink(inside, h, time.Hour)
+					w.blockLink(h, inside, time.Hour)
+				}
+				h.start()
+			}
+			w.schedule(w.drawDuration(2*time.Second, 14*time.Second), func() {
+				members[2].kill(false)
+				members[2].start()
+				for _, h := range outside {
+					w.blockLink(h, members[2], time.Hour)
+				}
+			})
+			c.encoderHosts, c.encoderBroadcast = outside[:1], nil
+			if c.measureLongestOutage(20 * time.Second); c.state.Timeline != timeline {
+				replacedCount++
+			}
+		}, "seed %d", seed)
+	}
+	require.Positive(t, replacedCount)
+}
