@@ -31,7 +31,9 @@ func (c *channel) isAbandoned() bool {
 	silence := n.measureSilence(c.writerSeenAt)
 	if rank := slices.IndexFunc(c.state.Members, n.self.isSameProcess); rank >= 0 {
 		delay := adoptionDelay
-		if p := n.peersByName[writer.Name]; p != nil && p.isDisconnected {
+		// A takeover without an intent is waiting for a distant etcd, and has the encoder.
+		isTakenOver := c.replica != nil && c.replica.isSealed && !c.state.IsClosing
+		if p := n.peersByName[writer.Name]; p != nil && p.isDisconnected && !isTakenOver {
 			delay = suspicionTimeout
 		} else if p != nil {
 			delay += calculateAllowance(p.queueDelay)
