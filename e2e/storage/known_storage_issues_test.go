@@ -18,15 +18,16 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-func TestKnownIssueRestartedStoreDoesNotResumeAChannelWithoutEtcd(t *testing.T) {
+func TestKnownIssueStoreThatRestartsLateDoesNotResumeAChannelWithoutEtcd(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
 	harness.StartChannel(t, cluster, "shop")
 	store := cluster.FindNode(harness.ReadChannel(t, cluster, "shop").Stores[1])
 	cluster.FindNode("control-1").Kill()
 	store.Kill()
-	require.NoError(t, store.Start())
 	time.Sleep(8 * time.Second) // The writer's lease expires.
+	require.NoError(t, store.Start())
+	time.Sleep(2 * time.Second)
 	harness.ExpectKnownError(t, "HANG-9", harness.CheckPlaylistIsServed(t, cluster), "the playlist has status 503")
 }
 

@@ -169,7 +169,9 @@ type Message struct {
 	// have the highest that the member has received.
 	DiscontinuityCount uint64
 	Members            []Member
-	GrantAge           time.Duration
+	// ReplyAddress is the sender's peer address, in TypePing. A node that has started without etcd knows no other.
+	ReplyAddress string
+	GrantAge     time.Duration
 }
 
 // visitFields defines the encoding of everything but Type and the record's payload.
@@ -199,6 +201,7 @@ func (m *Message) visitFields(f *codec.Fields) {
 	codec.Uint(f, 23, &m.DiscontinuityCount)
 	codec.List(f, 24, &m.Members, (*Member).visitFields)
 	codec.Int(f, 25, &m.GrantAge)
+	codec.Text(f, 26, &m.ReplyAddress)
 }
 
 func (m *Member) visitFields(f *codec.Fields) {

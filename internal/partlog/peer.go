@@ -185,7 +185,7 @@ func (n *Node) detectMassFailure() {
 func (n *Node) sendPing(p *peer) {
 	now := n.readClock()
 	p.unansweredSince = cmp.Or(p.unansweredSince, now)
-	n.send(p.Name, &Message{Type: TypePing, Probe: Probe{SentAt: now}})
+	n.send(p.Name, &Message{Type: TypePing, ReplyAddress: n.config.Self.PeerAddress, Probe: Probe{SentAt: now}})
 }
 
 func (n *Node) observeSender(message *Message) {

@@ -31,3 +31,17 @@ depend on it. The day is simulated with 100 numbers per record; no process has r
 covered none. It was first accepted, as only a playlist URL without `?stream=` can notice. But `scenarios/faults/new-timeline.yaml` does exactly that, and its numbers fell by 116,000. No margin that stays
 below 2^31 grows 36 times as fast. The reserve is therefore 4,800 again for the first 172,800 numbers after a recovery, which needs no clock, and channels outlast only 30 minutes without etcd meanwhile.
 A bound from the surviving members, as for discontinuities, would not cover a restart of all nodes.
+
+## A restart within the lease
+
+The failed attempt let a restarted store renew the lease at any time. It may now only *extend* a lease that has not expired, and a takeover needs one process that has refused the writer for the whole fence delay.
+A later process of that node then answers only after the lease has ended. A store that is back within about 5 s no longer stops its channels.
+
+- The new process knew no peer's address without etcd, so its answers went nowhere, which the simulation could not show. A ping now carries its sender's address.
+- The arbiters' pause after a start had relied on the long lease, which can now be extended. A takeover therefore needs their refusals at the same time, and from the same processes, for the whole short fence. That also closes
+  an older hole, found by reading: a revocation that was older than the pause still counted.
+- A member that is only marked as removed no longer starts the long fence, because a process of that name may be running. The operator removes the other lost members too.
+
+**Still open.** After a longer absence, the store may have been sealed for a whole fence. A generation that needs the restarted store for its quorum stops in any case.
+
+**Tests.** `TestChannelOutlastsTheRestartOfAStoreWithoutEtcd`, in the simulation and with processes. `TestRestartedMemberExtendsNoLeaseThatATakeoverHasOutlasted` fails without either rule.

@@ -63,6 +63,9 @@ func (s *Service) receiveMessages(messages []*partlog.Message) {
 		if message.Type == partlog.TypePong && s.links[message.Sender.Name] != nil {
 			s.links[message.Sender.Name].heardAt = time.Now()
 		}
+		if sender := message.Sender; message.ReplyAddress != "" && len(s.origins) == 0 && s.links[sender.Name] == nil {
+			s.links[sender.Name] = &peerLinks{node: topology.Node{Name: sender.Name, BootID: sender.BootID, PeerAddress: message.ReplyAddress}, heardAt: time.Now()}
+		}
 		s.node.Receive(message)
 	}
 }
