@@ -37,9 +37,10 @@ func (n *Node) isEligibleWriter() bool {
 }
 
 // reportReferral tells the writer that a fan-out child has asked this node for it. A child does that once when it
-// subscribes, and repeatedly while its barriers through the writer fail or are late.
+// subscribes, and repeatedly while its barriers through the writer fail or are late. A child that reaches only another region would
+// find a successor no easier.
 func (c *channel) reportReferral() {
-	if now := c.node.readClock(); now-c.referredAt >= c.node.getRetryInterval() {
+	if now := c.node.readClock(); now-c.referredAt >= c.node.getRetryInterval() && !c.isDistant() {
 		c.referredAt = now
 		c.node.send(c.state.WriterName(), &Message{Type: TypeReferral, Key: c.state.key(c.name)})
 	}

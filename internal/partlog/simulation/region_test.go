@@ -185,3 +185,14 @@ func TestHandoverAndDrainMoveTheTimelineToAnotherRegion(t *testing.T) {
 	t.Logf("the longest outage is %v", longest)
 	require.Less(t, longest, 1500*time.Millisecond)
 }
+
+// A relay beyond a failed link keeps asking the origins of its own region. It would reach no other writer in the channel's region either.
+func TestReferralsFromAnotherRegionMoveNoChannel(t *testing.T) {
+	forEachRegionalWorld(t, 3, func(w *world) {
+		c, generation := w.channels[0], w.channels[0].state.Generation
+		for end := w.now + 5*time.Second; w.now < end; w.runUntil(w.now + 100*time.Millisecond) {
+			w.listRegionHosts(1)[0].process.node.Confirm(c.name, c.startBarrierCheck())
+		}
+		w.require(c.state.Generation == generation, "the channel was handed over")
+	})
+}
