@@ -81,6 +81,14 @@ var logMutations = []struct {
 		"slices.Concat(s.unqueuedEvents, events)", "slices.Concat(events)", "events: "},
 	{"add an event twice", "partlog/transition.go",
 		"s.EventPosition = events[len(events)-1].Position", "s.EventPosition = events[0].Position", "events: "},
+	{"commit without the region lease", "partlog/writer.go",
+		" || now >= w.findRegionLeaseEnd()", "", "one writer"},
+	{"skip the region's fence delay", "partlog/region_fence.go",
+		"now-grantedAt >= calculateFenceDelay(regionLeaseDuration)", "now > 0", "one writer|fresh barriers"},
+	{"use a revoked region lease", "partlog/region_lease.go",
+		"a != nil && a.revokedEpoch < lease.Epoch", "a != nil", "one writer|fresh barriers"},
+	{"use the region lease of an earlier process", "partlog/region_lease.go",
+		" || message.TargetBootID != n.self.BootID", "", "one writer|fresh barriers"},
 	{"skip the sync", "partlog/store/store.go",
 		"err = file.Sync()", "err = nil", "does not serve"},
 }
@@ -105,8 +113,12 @@ func TestSimulationDetectsRemovedRules(t *testing.T) {
 			require.Equal(t, 1, strings.Count(source, mutation.original), "the mutation must match once")
 			overlayPath := writeOverlay(t, map[string]string{path: strings.Replace(source, mutation.original, mutation.replacement, 1)})
 
+			testName := "TestSeeds"
+			if strings.Contains(mutation.name, "region") {
+				testName = "TestRegionalSeeds"
+			}
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off",
-				"vaselka/internal/partlog/simulation", "-run", "TestSeeds", "-seeds", "20000").CombinedOutput()
+				"vaselka/internal/partlog/simulation", "-run", testName, "-seeds", "20000").CombinedOutput()
 			violations := strings.Join(violationPattern.FindAllString(string(output), -1), "\n")
 			require.Regexp(t, mutation.expected, violations, "output: %s", output)
 			t.Log(violations)

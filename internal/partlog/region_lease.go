@@ -122,6 +122,9 @@ func (n *Node) isUsableArbiter(a *regionArbiter) bool {
 // requestRegionLeases asks no grant of a silent arbiter, only a reply. A writer that receives nothing thus counts as silent too.
 func (n *Node) requestRegionLeases() {
 	n.regionLeases.requestedAt = n.readClock()
+	if silence := n.readClock() - n.regionLeases.answeredAt; silence > suspicionTimeout && silence < ProgressTimeout {
+		n.environment.RequestStateConfirmation() // An answer shows that this region is not the one that is cut off.
+	}
 	for _, a := range n.regionLeases.arbiters {
 		request := &Message{Type: TypeRegionLeaseRequest, Probe: Probe{SentAt: n.readClock()}}
 		if n.isSilentArbiter(a) {

@@ -42,6 +42,8 @@ type channel struct {
 	encoderBroadcast *broadcast
 	// encoderHosts, unless it is nil, holds the only origins that the encoder tries.
 	encoderHosts []*host
+	// hasNoReferrals sends barriers only to the channel's writers, so that they cause no handover.
+	hasNoReferrals bool
 	// isEncoderContinuing is set from the acceptance of the encoder until it learns that its broadcast has ended.
 	isEncoderContinuing bool
 

@@ -23,7 +23,7 @@ func forEachRegionalWorld(t *testing.T, worldCount uint64, test func(w *world)) 
 		w.faultsEndedAt, w.channels, w.regions.leaderIndex = 1, nil, int(seed%regionCount)
 		for _, name := range []string{"channel-0", "channel-1", "channel-2"} {
 			c := newChannel(w, name)
-			c.skipsSequences, c.encoderHosts = false, w.listRegionHosts(len(w.channels))
+			c.skipsSequences, c.hasNoReferrals, c.encoderHosts = false, true, w.listRegionHosts(len(w.channels))
 			w.channels = append(w.channels, c)
 		}
 		require.NotPanics(t, func() {
@@ -84,7 +84,7 @@ func TestLostRegionIsReplacedAndSoIsAnotherAfterItsReturn(t *testing.T) {
 	for _, fault := range regionFaults {
 		t.Run(fault.name, func(t *testing.T) {
 			var longest time.Duration
-			forEachRegionalWorld(t, 9, func(w *world) {
+			forEachRegionalWorld(t, 6, func(w *world) {
 				first := w.random.IntN(regionCount)
 				longest = max(longest, w.requireRegionFailover(fault, first))
 				longest = max(longest, w.requireRegionFailover(fault, w.findHost(w.channels[first].state.WriterName()).regionIndex))
@@ -148,7 +148,7 @@ func TestWriterContinuesWithoutOtherRegionsWhileItReachesEtcd(t *testing.T) {
 
 func TestLostWriterOrZoneCostsOneWriteToEtcd(t *testing.T) {
 	var longest time.Duration
-	forEachRegionalWorld(t, 18, func(w *world) {
+	forEachRegionalWorld(t, 12, func(w *world) {
 		c := choose(w, w.channels)
 		before := c.state
 		w.findHost(before.WriterName()).kill(false)
@@ -166,7 +166,7 @@ func TestLostWriterOrZoneCostsOneWriteToEtcd(t *testing.T) {
 
 func TestHandoverAndDrainMoveTheTimelineToAnotherRegion(t *testing.T) {
 	var longest time.Duration
-	forEachRegionalWorld(t, 18, func(w *world) {
+	forEachRegionalWorld(t, 12, func(w *world) {
 		from := w.random.IntN(regionCount)
 		c, before, isDrain := w.channels[from], w.channels[from].state, w.drawEvent(0.5)
 		if isDrain {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,10 +49,17 @@ func (c *channel) startWorkload() {
 
 func (c *channel) startBarriers() {
 	for _, h := range c.world.hosts {
-		if p := h.process; p != nil && !p.isPaused && (len(p.writers) > 0 || c.world.drawEvent(0.1)) {
+		if p := h.process; p != nil && !p.isPaused && c.drawBarrier(p) {
 			p.node.Confirm(c.name, c.startBarrierCheck())
 		}
 	}
+}
+
+func (c *channel) drawBarrier(p *process) bool {
+	if !c.hasNoReferrals {
+		return len(p.writers) > 0 || c.world.drawEvent(0.1)
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(p.writers)), func(b *broadcast) bool { return b.channel == c })
 }
 
 // reconnectEncoder asks a random origin for the writer when the encoder's is silent, and at times for no reason.

@@ -11,7 +11,7 @@ func TestInvalidFaultNamesItsField(t *testing.T) {
 	for fault, expectedError := range map[string]string{
 		"{action: explode}":                                `line 4: faults[0].action is "explode"`,
 		"{action: kill}":                                   "faults[0].targets is missing",
-		"{action: kill, targets: [leader]}":                `faults[0].targets[0] is "leader"`,
+		"{action: kill, targets: [master]}":                `faults[0].targets[0] is "master"`,
 		"{action: pause, targets: [writer], disk: empty}":  "faults[0].disk is set, expected only with action [kill]",
 		"{action: restart_encoder, frame_rate: 120}":       "faults[0].frame_rate is 120, expected 15 to 60",
 		"{action: stall_uplink, channel: 2, duration: 1s}": "faults[0].channel is 2, expected 0 to 1",
