@@ -26,7 +26,7 @@ Shedding assumed that load causes a shortage, so that fewer channels cure it. A 
 
 ## An origin that is starved alone
 
-It now offers its channels, the most watched first, once over two thirds of its peers have reported spare CPU time after its shortage began. In the simulation, one origin of six gets half of its need (four seeds):
+It now offers its channels, the most watched first, once most of its peers have reported spare CPU time after its shortage began. In the simulation, one origin of six gets half of its need (four seeds):
 
 | Share of the time in which its channels play | First 4 s | Next 6 s | Next 6 s |
 |---|--:|--:|--:|
@@ -34,3 +34,18 @@ It now offers its channels, the most watched first, once over two thirds of its 
 | **Offer all, when starved alone** | 72 to 84% | 98 to 100% | 100% |
 
 A shortage that all origins share still moves no channel (12 seeds).
+
+The first version asked for two thirds of the peers, and stopped once the node's own delay had fallen. On real processes, three suspended channels then stayed behind for 6 s.
+It now asks for a majority, since the two peers that take channels are busy for a moment, and continues while any channel is suspended.
+
+`scenarios/faults/starved-origin.yaml` ran on a busy machine, three times each:
+
+| Deal reach; longest interval between parts | Without the change | With it |
+|---|---|---|
+| Half of the need, on the same commit, side by side | 96.9, 90.4, 98.8%; 4.1, 10.6, 3.0 s | 99.0, 97.9, 98.4%; 0.6, 2.1, 0.9 s. One run lost 126 frames. |
+| Half and then a fifth, alternating with `0e54f5dc` | 94.2, 93.3, 99.1%; 0.4 s, and then 8.7, 8.8, 0.9 s | 97.6, 96.0, 98.2%; 2.5, 4.5, 2.2 s, and then 0.7 to 1.0 s |
+
+The second row's half is not the same shortage: `0e54f5dc` needs more CPU time, and saves it when it batches under load, so it hardly notices. The quota is about 0.03 cores,
+so a handover's own work stops the origin for up to 2 s, and its encoder waits that long. That cost remains.
+
+The edges' share of the difference on nine machines is not explained, and the comparison has not been repeated.

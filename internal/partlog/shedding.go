@@ -164,8 +164,11 @@ func (n *Node) adjustSuspensions() {
 	isStarvedAlone := n.isStarvedAlone()
 	if isStarvedAlone {
 		running, suspended := n.rankWriters()
-		// The most watched channels move first, because a host can withhold CPU time whatever the node's load.
-		n.offerChannels(append(running, suspended...), maxSuspendedShare)
+		// Running channels move too, the most watched first, because a host can withhold CPU time whatever the node's load.
+		if n.hasRecurringDelay() {
+			suspended = append(running, suspended...)
+		}
+		n.offerChannels(suspended, maxSuspendedShare)
 	}
 	if s.suspendedCount == 0 && !n.isSaturated() {
 		return
@@ -212,12 +215,18 @@ func (n *Node) adjustSuspensions() {
 	}
 }
 
-// isStarvedAlone reports that the node keeps lacking CPU time, while over two thirds of its peers have had spare CPU time since that began.
+// hasRecurringDelay reports a queue delay that has lasted long enough for the peers' reports to show whether they share it.
+func (n *Node) hasRecurringDelay() bool {
+	s := &n.saturation
+	return n.GetQueueDelay() >= SaturatedDelay && n.readClock()-s.busyAt <= pingInterval && s.busyAt-s.busySince >= sheddingInterval+s.delay
+}
+
+// isStarvedAlone reports that the node lacks CPU time for its channels, while most of its peers have had spare CPU time since that began.
 // Moving its channels then adds to no overload. The takeovers of a failover load the nodes unevenly, but end by themselves.
 func (n *Node) isStarvedAlone() bool {
 	now, s := n.readClock(), &n.saturation
-	if n.GetQueueDelay() < SaturatedDelay || now-s.busyAt > pingInterval || s.busyAt-s.busySince < sheddingInterval+s.delay ||
-		now-n.shedding.recoveredAt < ProgressTimeout {
+	hasSuspensions := n.shedding.suspendedCount > 0 && now-n.shedding.firstSuspendedAt >= sheddingInterval
+	if !hasSuspensions && !n.hasRecurringDelay() || now-n.shedding.recoveredAt < ProgressTimeout {
 		return false
 	}
 	peerCount, idleCount := 0, 0
@@ -228,7 +237,7 @@ func (n *Node) isStarvedAlone() bool {
 			}
 		}
 	}
-	return 3*idleCount > 2*peerCount
+	return 2*idleCount > peerCount
 }
 
 func calculateShare(share float64, count int) int { return int(math.Ceil(share * float64(count))) }
