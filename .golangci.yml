@@ -20,7 +20,7 @@ linters:
   settings:
     depguard:
       rules:
-        # Imports point down this list: lab, node, control, ingest, origin, archive, delivery, partlog, cluster, transport, media.
+        # Imports point down this list: lab, node, control, restream, ingest, origin, archive, delivery, partlog, cluster, transport, media.
         node:
           files: ["**/internal/node/**", "!$test"]
           deny:
@@ -30,18 +30,26 @@ linters:
           deny:
             - *lab
             - &node {pkg: vaselka/internal/node, desc: it is a higher layer}
+        restream:
+          files: ["**/internal/restream/**", "!$test"]
+          deny:
+            - *lab
+            - *node
+            - &control {pkg: vaselka/internal/control, desc: it is a higher layer}
         ingest:
           files: ["**/internal/ingest/**", "!$test"]
           deny:
             - *lab
             - *node
-            - &control {pkg: vaselka/internal/control, desc: it is a higher layer}
+            - *control
+            - &restream {pkg: vaselka/internal/restream, desc: it is a higher layer}
         origin:
           files: ["**/internal/origin/**", "!$test"]
           deny:
             - *lab
             - *node
             - *control
+            - *restream
             - &ingest {pkg: vaselka/internal/ingest, desc: it is a higher layer}
         archive:
           files: ["**/internal/archive/**", "!$test"]
@@ -49,6 +57,7 @@ linters:
             - *lab
             - *node
             - *control
+            - *restream
             - *ingest
             - &origin {pkg: vaselka/internal/origin, desc: it is a higher layer}
         delivery:
@@ -57,6 +66,7 @@ linters:
             - *lab
             - *node
             - *control
+            - *restream
             - *ingest
             - *origin
             - &archive {pkg: vaselka/internal/archive, desc: it is a higher layer}
@@ -66,6 +76,7 @@ linters:
             - *lab
             - *node
             - *control
+            - *restream
             - *ingest
             - *origin
             - *archive
@@ -76,6 +87,7 @@ linters:
             - *lab
             - *node
             - *control
+            - *restream
             - *ingest
             - *origin
             - *archive
@@ -87,6 +99,7 @@ linters:
             - *lab
             - *node
             - *control
+            - *restream
             - *ingest
             - *origin
             - *archive
@@ -99,6 +112,7 @@ linters:
             - *lab
             - *node
             - *control
+            - *restream
             - *ingest
             - *origin
             - *archive

@@ -170,6 +170,57 @@ paths:
         "204": { description: The viewer is not revoked }
         "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}/outputs:
+    parameters: [{ $ref: "#/components/parameters/Name" }]
+    get:
+      operationId: listOutputs
+      summary: List the targets that the channel is restreamed to, with their health
+      responses:
+        "200":
+          description: The outputs, oldest first
+          content: { application/json: { schema: { type: object, properties: { outputs: { type: array, items: { $ref: "#/components/schemas/Output" } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createOutput
+      summary: Restream the channel to a target, from now on
+      description: 400 for a refused address or an eleventh output. 409 if the channel has the `id` or the `url`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url]
+              properties:
+                url: { type: string, description: "rtmp://, rtmps:// or srt://, with the key" }
+                id: { type: string, description: Random by default }
+                rung: { type: string, description: The highest by default }
+      responses:
+        "201": { description: The output, content: { application/json: { schema: { $ref: "#/components/schemas/Output" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}/outputs/{id}:
+    parameters: [{ $ref: "#/components/parameters/Name" }, { name: id, in: path, required: true, schema: { type: string } }]
+    get:
+      operationId: getOutput
+      summary: Read one output
+      responses:
+        "200": { description: The output, content: { application/json: { schema: { $ref: "#/components/schemas/Output" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: updateOutput
+      summary: Change an output, which then connects again
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, properties: { url: { type: string }, rung: { type: string, description: Empty for the highest } } } } }
+      responses:
+        "200": { description: The output, content: { application/json: { schema: { $ref: "#/components/schemas/Output" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteOutput
+      summary: Stop and remove an output
+      responses:
+        "204": { description: Its relay has stopped it }
+        default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/broadcasts:
     parameters: [{ $ref: "#/components/parameters/Name" }]
     get:
@@ -763,6 +814,20 @@ components:
               name: { type: string, description: "`edges`, or the name in a router's --cdn" }
               weight: { type: integer }
               router_count: { type: integer, description: The running routers that offer the pathway }
+    Output:
+      type: object
+      properties:
+        id: { type: string }
+        url: { type: string, description: "Only the scheme, the host and the port" }
+        rung: { type: string }
+        created_at: { type: string, format: date-time }
+        relay: { type: string, description: The node that sends it }
+        state: { type: string, enum: [idle, connecting, live, slow, failing] }
+        error: { type: string, description: Set while it is failing }
+        lag_seconds: { type: number, description: The media that the relay has not sent yet }
+        connection_count: { type: integer, description: Since the relay took the output }
+        sent_bytes: { type: integer, description: Since the relay took the output }
+        pending: { type: boolean }
     RevokedCertificate:
       type: object
       properties:
@@ -840,8 +905,9 @@ components:
       type: object
       properties:
         id: { type: string, description: The same in every repetition of the event }
-        type: { type: string, enum: [broadcast.started, broadcast.away, broadcast.resumed, broadcast.late, broadcast.on_time, broadcast.on_backup, broadcast.on_primary, broadcast.ended, cue.started, cue.updated, cue.ended] }
+        type: { type: string, enum: [broadcast.started, broadcast.away, broadcast.resumed, broadcast.late, broadcast.on_time, broadcast.on_backup, broadcast.on_primary, broadcast.ended, cue.started, cue.updated, cue.ended, output.live, output.slow, output.failed, output.stopped] }
         source_delay_seconds: { type: number, description: "In broadcast.late, the time from capture to the writer" }
+        output: { $ref: "#/components/schemas/Output" }
         cue: { $ref: "#/components/schemas/Cue" }
         labels: { $ref: "#/components/schemas/Labels" }
         channel: { type: string }

@@ -1,12 +1,9 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
-	"os/signal"
 	"slices"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -47,15 +44,11 @@ A variable such as VASELKA_PLAYBACK_KEY_FILE applies to every role that has its 
 			if count := config.Cluster.RegionCount; count < 0 || count > maxRegionCount {
 				return fmt.Errorf("--regions is %d, expected 0 to %d", count, maxRegionCount)
 			}
-			config.Output = command.OutOrStdout()
-			ctx := command.Context()
-			if !signal.Ignored(syscall.SIGHUP) { // Under nohup it is.
-				// A closed terminal would otherwise kill the nodes without a drain.
-				var stop context.CancelFunc
-				ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
-				defer stop()
+			for _, role := range []topology.Role{topology.RoleControl, topology.RoleRelay} { // Repetitions of this flag add up.
+				config.Cluster.NodeFlags[role] = append(config.Cluster.NodeFlags[role], "--output-networks=127.0.0.0/8,::1/128")
 			}
-			return demo.Run(ctx, config)
+			config.Output = command.OutOrStdout()
+			return demo.Run(command.Context(), config)
 		},
 	}
 	flags := command.Flags()

@@ -27,7 +27,7 @@ func TestScopedTokenAllowsOnlyItsOperations(t *testing.T) {
 			admin.ScopeCues:     {"GET" + cuesPath, "POST" + cuesPath, "PATCH" + cuesPath + "/{id}", "DELETE" + cuesPath + "/{id}"},
 			admin.ScopePlayback: {"POST /v1/channels/{name}/tokens", "GET" + viewersPath, "DELETE" + viewersPath + "/{id}", "PUT" + viewersPath + "/{id}"},
 			admin.ScopeRead: {
-				"GET /v1/channels", "GET /v1/channels/{name}", "GET /v1/nodes", "GET /v1/pathways", "GET /v1/regions",
+				"GET /v1/channels", "GET /v1/channels/{name}", "GET /v1/nodes", "GET /v1/pathways", "GET /v1/channels/{name}/outputs", "GET /v1/channels/{name}/outputs/{id}", "GET /v1/regions",
 				"GET /v1/channels/{name}/broadcasts", "GET /v1/channels/{name}/broadcasts/{id}", "GET /v1/usage", "GET /v1/archive/channels",
 			},
 		} {

@@ -24,6 +24,7 @@ import (
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/origin"
 	"vaselka/internal/partlog/replication"
+	"vaselka/internal/restream"
 )
 
 const (
@@ -45,6 +46,8 @@ type Config struct {
 	Pathways       metadata.Pathways
 	DrainedRegions metadata.DrainedRegions
 	Writers        Writers
+	Outputs        *metadata.Outputs
+	OutputGuard    restream.Guard
 	// CueLimits return an error while a channel's cues must not start or change.
 	CueLimits []func(channelName string) error
 	// GetReport returns a node's current status report, or nil.
@@ -125,6 +128,11 @@ func (a *API) listRoutes() []route {
 		newRoute("GET /v1/channels/{name}/viewers", admin.ScopePlayback, http.StatusOK, a.listRevokedViewers),
 		newActionRoute("DELETE /v1/channels/{name}/viewers/{id}", admin.ScopePlayback, a.revokeViewer),
 		newActionRoute("PUT /v1/channels/{name}/viewers/{id}", admin.ScopePlayback, a.readmitViewer),
+		newRoute("GET /v1/channels/{name}/outputs", admin.ScopeRead, http.StatusOK, a.listOutputs),
+		newRoute("POST /v1/channels/{name}/outputs", admin.ScopeChannels, http.StatusCreated, a.createOutput),
+		newRoute("GET /v1/channels/{name}/outputs/{id}", admin.ScopeRead, http.StatusOK, a.getOutput),
+		newRoute("PATCH /v1/channels/{name}/outputs/{id}", admin.ScopeChannels, http.StatusOK, a.updateOutput),
+		newActionRoute("DELETE /v1/channels/{name}/outputs/{id}", admin.ScopeChannels, a.deleteOutput),
 		newRoute("GET /v1/channels/{name}/broadcasts", admin.ScopeRead, http.StatusOK, withArchive(a, a.listBroadcasts)),
 		newRoute("GET /v1/channels/{name}/broadcasts/{id}", admin.ScopeRead, http.StatusOK, withArchive(a, a.getBroadcast)),
 		newRoute("PATCH /v1/channels/{name}/broadcasts/{id}", admin.ScopeChannels, http.StatusOK, withArchive(a, a.updateBroadcast)),

@@ -54,12 +54,12 @@ func newFixture(t *testing.T) *fixture {
 	f.API = NewAPI(Config{
 		AdminToken: testToken, ScopedTokens: NewScopedTokens(etcd), Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),
 		States: replication.NewStates(etcd), Roster: metadata.NewRoster(etcd), DefragmentEtcd: etcd.Defragment,
-		Pathways: metadata.NewPathways(etcd), DrainedRegions: metadata.NewDrainedRegions(etcd),
+		Pathways: metadata.NewPathways(etcd), Outputs: metadata.NewOutputs(etcd), DrainedRegions: metadata.NewDrainedRegions(etcd),
 		Writers: f, UsedCueIDs: origin.NewUsedCueIDs(etcd), Logger: slog.New(slog.DiscardHandler),
 		GetReport: func(name string) *status.Report { return f.reports[name] },
 	})
 	f.StartServing()
-	for _, run := range []func(context.Context){f.Directory.Run, f.Roster.Run, f.Channels.Run, f.States.Run, f.ScopedTokens.Run, f.UsedCueIDs.Run, f.Pathways.Run, f.DrainedRegions.Run} {
+	for _, run := range []func(context.Context){f.Directory.Run, f.Roster.Run, f.Channels.Run, f.States.Run, f.ScopedTokens.Run, f.UsedCueIDs.Run, f.Pathways.Run, f.Outputs.Run, f.DrainedRegions.Run} {
 		metadatatest.RunInBackground(t, run)
 	}
 	f.client = newAdminClient(memnet.StartHTTPServer(t, f.API).URL)

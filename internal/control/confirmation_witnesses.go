@@ -103,6 +103,9 @@ func markPending(result any) (_ any, canBePending bool) {
 	case admin.IssuedKey:
 		result.IsPending = true
 		return result, true
+	case admin.Output:
+		result.IsPending = true
+		return result, true
 	case admin.Cue:
 		result.IsPending = true
 		return result, true

@@ -12,27 +12,28 @@ import (
 	"vaselka/internal/partlog/replication"
 )
 
-// storedBatch is a value of the outbox: an origin's replication.EventBatch, or the list of webhooks that an earlier release stored.
+// storedBatch is a value of the outbox: an origin's replication.EventBatch, the webhooks of outputs, or the list that an earlier release stored.
 type storedBatch struct {
 	replication.EventBatch
-	webhooks []admin.Event
+	Webhooks []admin.Event `json:"webhooks,omitempty"`
 }
 
 // UnmarshalJSON reads either form.
 func (b *storedBatch) UnmarshalJSON(data []byte) error {
 	if bytes.HasPrefix(data, []byte("[")) {
-		return json.Unmarshal(data, &b.webhooks)
+		return json.Unmarshal(data, &b.Webhooks)
 	}
-	return json.Unmarshal(data, &b.EventBatch)
+	type withoutMethods storedBatch
+	return json.Unmarshal(data, (*withoutMethods)(b))
 }
 
 // listWebhooks returns the bodies for the batch that has the given key.
 func (b storedBatch) listWebhooks(key string) []admin.Event {
 	channelName, batchID, _ := strings.Cut(key, "/")
 	for _, event := range b.Events {
-		b.webhooks = append(b.webhooks, describeEvent(channelName, event, batchID))
+		b.Webhooks = append(b.Webhooks, describeEvent(channelName, event, batchID))
 	}
-	return b.webhooks
+	return b.Webhooks
 }
 
 // describeEvent returns a webhook's body. batchID distinguishes the changes of the host's status that no record made.

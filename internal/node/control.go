@@ -20,6 +20,7 @@ import (
 	"vaselka/internal/origin"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
+	"vaselka/internal/restream"
 	"vaselka/web"
 )
 
@@ -33,11 +34,13 @@ type controlRole struct {
 	etcdQuotaMiB      uint16
 	etcdMembers       []string
 	playbackKeys      playbackKeyFile
+	outputNetworks    outputNetworks
 }
 
 func (r *controlRole) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&r.adminTokenPath, "admin-token-file", "", "`file` with the admin API's bearer token (required)")
 	r.playbackKeys.addFlag(flags)
+	r.outputNetworks.addFlag(flags)
 	flags.StringVar(&r.webhookURL, "webhook-url", "", "`URL` that receives a POST for each event of a broadcast or cue")
 	flags.StringVar(&r.webhookSecretPath, "webhook-secret-file", "", "`file` with the secret that signs webhooks")
 	flags.StringVar(&r.etcdListen, "etcd-listen", formatDefaultAddress(topology.RoleControl, 2), "`host:port` of this etcd member's listener for nodes")
@@ -74,6 +77,12 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addCache(pathways)
 	drainedRegions := metadata.NewDrainedRegions(node.etcd)
 	node.addCache(drainedRegions)
+	allowedNetworks, err := r.outputNetworks.parse()
+	if err != nil {
+		return err
+	}
+	outputs := metadata.NewOutputs(node.etcd)
+	node.addCache(outputs)
 	roster := metadata.NewRoster(node.etcd)
 	node.addCache(roster)
 	usedCueIDs, etcdSpace := origin.NewUsedCueIDs(node.etcd), &metadata.SpaceMonitor{Client: node.etcd}
@@ -87,6 +96,7 @@ func (r *controlRole) setUp(node *Node) error {
 		Writers: origin.NewCueClient(node.peerDialer), GetReport: reports.Report,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
 		Pathways: pathways, DrainedRegions: drainedRegions, Roster: roster, DefragmentEtcd: node.etcd.Defragment, VerifyChain: node.authorizer.VerifyChain,
+		Outputs: outputs, OutputGuard: restream.Guard{AllowedNetworks: allowedNetworks},
 		Archive: node.archive, TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(api.ReclaimCueIDs)
@@ -120,6 +130,7 @@ func (r *controlRole) setUpWebhooks(node *Node, api *control.API, etcdSpace *met
 		Roster: api.Roster, States: api.States, Etcd: node.etcd, CheckEtcdSpace: etcdSpace.CheckSpace, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(sender.Run)
+	node.addTask(func(ctx context.Context) { api.RunOutputAssigner(ctx, sender) })
 	api.CueLimits = append(api.CueLimits, sender.CheckBacklog)
 	return nil
 }

@@ -14,13 +14,20 @@ import (
 	"vaselka/internal/delivery/fanout"
 )
 
-type relayRole struct{}
+type relayRole struct {
+	outputNetworks outputNetworks
+}
 
-func (*relayRole) addFlags(*pflag.FlagSet) {}
+func (r *relayRole) addFlags(flags *pflag.FlagSet) { r.outputNetworks.addFlag(flags) }
 
-func (*relayRole) setUp(node *Node) error {
+func (r *relayRole) setUp(node *Node) error {
+	allowedNetworks, err := r.outputNetworks.parse()
+	if err != nil {
+		return err
+	}
 	tree := node.addFanout(fanout.Config{})
 	tree.RegisterServices(node.peerServer)
+	node.addOutputs(tree, allowedNetworks)
 	node.drainSteps = append(node.drainSteps, tree.Drain)
 	return nil
 }

@@ -40,7 +40,7 @@ var policy = map[topology.Role]struct {
 		services{"ingest": {origin}, "ingest-forward": {origin}, "end-sequence": {origin}, "log": {origin}},
 	},
 	relay: {
-		metadata.Permissions{ReadTables: []string{"nodes", "regions", "roster/origin"}},
+		metadata.Permissions{ReadTables: []string{"nodes", "regions", "roster/origin", "outputs"}},
 		services{"fanout-media": {origin, relay}, "fanout-barrier": {origin, relay}},
 	},
 	edge: {

@@ -36,6 +36,8 @@ type Report struct {
 	Channels map[string]Channel `json:"channels,omitempty"`
 	// ReplayCounters has those of an edge that have grown lately.
 	ReplayCounters []ReplayCounter `json:"replay_counters,omitempty"`
+	// Outputs has those that a relay sends, keyed by FormatOutputKey.
+	Outputs map[string]Output `json:"outputs,omitempty"`
 	// Thumbnails holds the new JPEG images of a ThumbnailService, keyed by channel name.
 	Thumbnails map[string][]byte `json:"thumbnails,omitempty"`
 	// ThumbnailChannelIDs has the same keys, and the ID of the channel that each image shows.

@@ -230,6 +230,8 @@ type Event struct {
 	Time        time.Time `json:"time"`
 	// Labels are those that the channel has when the event is sent.
 	Labels metadata.Labels `json:"labels,omitempty"`
+	// Output is set in the events of an output.
+	Output *Output `json:"output,omitempty"`
 	// Cue is set in the events of a cue.
 	Cue *Cue `json:"cue,omitempty"`
 	// SourceDelaySeconds is set in EventHostLate. It is the time from capture to the writer.

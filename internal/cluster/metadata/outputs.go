@@ -1,0 +1,36 @@
+package metadata
+
+import "time"
+
+// Outputs has the targets of restreaming, keyed by channel name. Its URLs have the keys of other platforms, so only control nodes
+// and relays may read it, and no backup has it.
+type Outputs = Table[ChannelOutputs]
+
+// NewOutputs returns the table of outputs.
+func NewOutputs(client *Client) *Outputs { return NewTable[ChannelOutputs](client, "outputs") }
+
+// ChannelOutputs holds the outputs of one channel.
+type ChannelOutputs struct {
+	// ChannelID keeps a later channel of the same name from having them.
+	ChannelID uint64   `json:"channel_id,string"`
+	Outputs   []Output `json:"outputs"`
+	// Relay is the process that sends all of them. It is zero while the channel has no broadcast.
+	Relay Process `json:"relay,omitzero"`
+}
+
+// Process identifies one run of a node.
+type Process struct {
+	Name   string `json:"name"`
+	BootID uint64 `json:"boot_id,string"`
+}
+
+// Output is one target.
+type Output struct {
+	ID  string `json:"id"`
+	URL string `json:"url"`
+	// Rung is empty for the highest.
+	Rung      string    `json:"rung,omitempty"`
+	CreatedAt time.Time `json:"created_at"`
+	// AnnouncedEvent is the type of the newest webhook, or empty.
+	AnnouncedEvent string `json:"announced_event,omitempty"`
+}

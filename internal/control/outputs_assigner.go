@@ -1,0 +1,158 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/partlog/replication"
+	"vaselka/internal/transport/wait"
+)
+
+const (
+	outputCheckInterval = 200 * time.Millisecond
+	// relayTimeout is how long a relay may lack a current report before its outputs move. A move costs each target a reconnection.
+	relayTimeout = 2 * time.Second
+	// maxOutputWriteCount lets etcd commit the moves of a lost relay together.
+	maxOutputWriteCount = 16
+)
+
+// outputEvents has no event for status.OutputConnecting, so a move to another relay is announced only if it fails.
+var outputEvents = map[status.OutputState]string{
+	status.OutputLive: admin.EventOutputLive, status.OutputSlow: admin.EventOutputSlow,
+	status.OutputFailing: admin.EventOutputFailed, status.OutputIdle: admin.EventOutputStopped,
+}
+
+// outputAssigner gives each live channel's outputs one relay, and announces the changes of their health.
+type outputAssigner struct {
+	*API
+	sender *WebhookSender
+	// silentSince has, for each assigned relay without a report, when that was first seen.
+	silentSince map[metadata.Process]time.Time
+}
+
+// RunOutputAssigner assigns outputs while sender's node is elected, until ctx ends.
+func (a *API) RunOutputAssigner(ctx context.Context, sender *WebhookSender) {
+	counts := promauto.With(a.Registerer).NewGaugeVec(prometheus.GaugeOpts{Name: "vaselka_cluster_outputs", Help: "Outputs by state."}, []string{"state"})
+	assigner := &outputAssigner{API: a, sender: sender}
+	for wait.Sleep(ctx, outputCheckInterval) {
+		entries, countsByState := a.Outputs.ListCached(), map[status.OutputState]int{}
+		assigner.observeRelays(entries)
+		var writes errgroup.Group
+		writes.SetLimit(maxOutputWriteCount)
+		isElected := a.isServing.Load() && sender.isElected() && a.Outputs.IsCurrent() && a.States.IsCurrent() && a.Channels.IsCurrent()
+		for _, entry := range entries {
+			for _, output := range entry.Value.Outputs {
+				countsByState[a.findOutputHealth(entry, output.ID).State]++
+			}
+			if isElected {
+				assigner.updateEntry(ctx, &writes, entry)
+			}
+		}
+		if err := writes.Wait(); err != nil && ctx.Err() == nil {
+			a.Logger.Debug("the assignment of outputs will be retried", "error", err)
+		}
+		for _, state := range []status.OutputState{status.OutputIdle, status.OutputConnecting, status.OutputLive, status.OutputSlow, status.OutputFailing} {
+			counts.WithLabelValues(string(state)).Set(float64(countsByState[state]))
+		}
+	}
+}
+
+func (a *API) findProcessReport(process metadata.Process) *status.Report {
+	if report := a.GetReport(process.Name); report != nil && report.BootID == process.BootID {
+		return report
+	}
+	return nil
+}
+
+// needsRelay is true until an ended broadcast is released, so that a target that lags still gets the end.
+func (a *API) needsRelay(entry outputsEntry) bool {
+	channel, state := a.Channels.Cached(entry.Key).Value, a.States.Cached(entry.Key).Value
+	return len(entry.Value.Outputs) > 0 && channel.ID == entry.Value.ChannelID && !channel.Settings.IsSuspended && state.HasWriter() && state.ChannelID == channel.ID
+}
+
+func (a *outputAssigner) observeRelays(entries []outputsEntry) {
+	silentSince := map[metadata.Process]time.Time{}
+	for _, entry := range entries {
+		if relay := entry.Value.Relay; relay.Name != "" && a.findProcessReport(relay) == nil {
+			if silentSince[relay] = a.silentSince[relay]; silentSince[relay].IsZero() {
+				silentSince[relay] = time.Now()
+			}
+		}
+	}
+	a.silentSince = silentSince
+}
+
+// selectRelay keeps a working relay, and one that no other can replace. It otherwise prefers the writer's region.
+func (a *outputAssigner) selectRelay(entry outputsEntry) metadata.Process {
+	if !a.needsRelay(entry) {
+		return metadata.Process{}
+	}
+	current := entry.Value.Relay
+	node, isListed := a.Directory.FindNode(current.Name)
+	if silentSince, isSilent := a.silentSince[current]; isListed && node.BootID == current.BootID && !node.IsDraining && (!isSilent || time.Since(silentSince) < relayTimeout) {
+		return current
+	}
+	for _, node := range topology.PreferRegion(a.States.Cached(entry.Key).Value.Region, topology.RankNodes(entry.Key, a.Directory.ListNodes(topology.RoleRelay))) {
+		if candidate := (metadata.Process{Name: node.Name, BootID: node.BootID}); !node.IsDraining && a.findProcessReport(candidate) != nil {
+			return candidate
+		}
+	}
+	return current
+}
+
+// updateEntry writes an entry's changes together with their events, so each is announced once.
+func (a *outputAssigner) updateEntry(ctx context.Context, writes *errgroup.Group, entry outputsEntry) {
+	if len(entry.Value.Outputs) == 0 || a.Channels.Cached(entry.Key).Value.ID != entry.Value.ChannelID {
+		writes.Go(func() error { return a.deleteUnusedEntry(ctx, entry) })
+		return
+	}
+	next, batch := entry.Value, storedBatch{EventBatch: replication.EventBatch{ChannelID: entry.Value.ChannelID}}
+	next.Relay, next.Outputs = a.selectRelay(entry), slices.Clone(next.Outputs)
+	for index, output := range next.Outputs {
+		eventType := outputEvents[a.findOutputHealth(entry, output.ID).State]
+		isRedundant := eventType == "" || eventType == output.AnnouncedEvent || eventType == admin.EventOutputStopped && output.AnnouncedEvent == ""
+		// While the outbox is full, only the net change is announced afterwards.
+		if isRedundant || a.sender.CheckBacklog(entry.Key) != nil || a.sender.CheckEtcdSpace() != nil {
+			continue
+		}
+		next.Outputs[index].AnnouncedEvent = eventType
+		batch.Webhooks = append(batch.Webhooks, admin.Event{
+			ID: fmt.Sprintf("%d.%s.%s.%d", next.ChannelID, output.ID, eventType, entry.Revision), Type: eventType, ChannelName: entry.Key,
+			BroadcastID: a.States.Cached(entry.Key).Value.BroadcastID().String(), Time: time.Now().UTC().Truncate(time.Millisecond), Output: new(a.describeOutput(entry, output)),
+		})
+	}
+	if next.Relay == entry.Value.Relay && len(batch.Webhooks) == 0 {
+		return
+	}
+	writes.Go(func() error {
+		var clauses []metadata.Clause
+		if len(batch.Webhooks) > 0 {
+			// The key follows those of the log states that this node has seen, and of the entry's earlier changes.
+			write, err := a.sender.batches.BuildPut(fmt.Sprintf("%s/r%019do", entry.Key, max(a.States.Revision(), entry.Revision)), batch)
+			if clauses = append(clauses, write); err != nil {
+				return err
+			}
+		}
+		_, _, err := a.Outputs.CompareAndSwap(ctx, entry.Key, entry.Revision, next, clauses...)
+		return err
+	})
+}
+
+// deleteUnusedEntry reads the channel, because the cache of channels may be older than the entry.
+func (a *outputAssigner) deleteUnusedEntry(ctx context.Context, entry outputsEntry) error {
+	channel, err := a.Channels.Get(ctx, entry.Key)
+	if err == nil && (len(entry.Value.Outputs) == 0 || channel.Value.ID != entry.Value.ChannelID) {
+		_, err = a.Outputs.CompareAndDelete(ctx, entry.Key, entry.Revision)
+	}
+	return err
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/node/config"
+	"vaselka/internal/restream"
+)
+
+// outputHandoverTimeout bounds a relay's waits for etcd and for the control node that assigns outputs.
+const outputHandoverTimeout = 2 * time.Second
+
+// outputNetworks is the setting that control nodes and relays share.
+type outputNetworks []string
+
+func (o *outputNetworks) addFlag(flags *pflag.FlagSet) {
+	flags.StringSliceVar((*[]string)(o), "output-networks", nil, "private or loopback `networks`, such as 10.8.0.0/16, that outputs may connect to")
+}
+
+func (o outputNetworks) parse() (networks []netip.Prefix, err error) {
+	for _, text := range config.TrimList(o) {
+		network, err := netip.ParsePrefix(text)
+		if err != nil {
+			return nil, fmt.Errorf("--output-networks has %q, expected a network such as 10.8.0.0/16", text)
+		}
+		networks = append(networks, network)
+	}
+	return networks, nil
+}
+
+// addOutputs makes a relay send the outputs that are assigned to it.
+func (n *Node) addOutputs(tree *fanout.Node, allowedNetworks []netip.Prefix) {
+	outputs := metadata.NewOutputs(n.etcd)
+	service := restream.NewService(n.ctx, restream.Config{
+		Self: n.self, Dialer: restream.NewDialer(allowedNetworks), Watch: tree.Watch, Logger: n.logger, Registerer: n.registry,
+		ConfirmAssignments: func(ctx context.Context) {
+			ctx, cancel := context.WithTimeout(ctx, outputHandoverTimeout)
+			defer cancel()
+			_ = outputs.WaitUntilConfirmed(ctx) // Outputs reconnect during an outage of etcd too.
+		},
+	})
+	outputs.Subscribe(func(change metadata.Change[metadata.ChannelOutputs]) {
+		service.SetOutputs(change.Current.Key, change.Previous.Value, change.Current.Value)
+	})
+	n.addCache(outputs)
+	n.statusSources = append(n.statusSources, service)
+	n.drainSteps = append(n.drainSteps, func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, outputHandoverTimeout)
+		defer cancel()
+		waitUntil(ctx, func() bool {
+			return service.IsIdle() || !slices.ContainsFunc(n.directory.ListNodes(topology.RoleRelay), func(relay topology.Node) bool { return !relay.IsDraining })
+		})
+	})
+}

@@ -1,0 +1,82 @@
+package restream
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+
+	"vaselka/internal/ingest/rtmp"
+	"vaselka/internal/media/aac"
+	"vaselka/internal/transport/wait"
+)
+
+// finishTimeout is how long a server may take to close the connection after the end of the stream.
+const finishTimeout = 3 * time.Second
+
+type rtmpConnection struct {
+	socket    net.Conn
+	publisher *rtmp.Publisher
+	// format is that of the previous packet.
+	format *streamFormat
+}
+
+func startRTMP(ctx context.Context, socket net.Conn, target Target, fail context.CancelCauseFunc) (_ connection, err error) {
+	c := &rtmpConnection{socket: socket}
+	context.AfterFunc(ctx, func() {
+		if tcp, isTCP := socket.(*net.TCPConn); isTCP {
+			_ = tcp.SetLinger(0) // The kernel would go on sending the media of a suspended channel.
+		}
+		_ = socket.Close()
+	})
+	if target.scheme == "rtmps" {
+		c.socket = tls.Client(socket, &tls.Config{ServerName: target.host, MinVersion: tls.VersionTLS12})
+	}
+	_ = socket.SetDeadline(time.Now().Add(connectTimeout)) // The next read reports a closed socket.
+	if c.publisher, err = rtmp.Publish(c.socket, target.applicationURL, target.application, target.streamName); err != nil {
+		return nil, err
+	}
+	go func() { fail(c.publisher.ReadUntilFailure()) }()
+	return c, socket.SetDeadline(time.Time{})
+}
+
+func (c *rtmpConnection) writePacket(next packet) error {
+	if err := c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	if next.format != c.format {
+		if err := c.writeFormat(next.format, next.DecodeTime); err != nil {
+			return err
+		}
+		c.format = next.format
+	}
+	return c.publisher.WriteFrame(next.Frame)
+}
+
+func (c *rtmpConnection) writeFormat(format *streamFormat, decodeTime int64) (err error) {
+	previous := c.format
+	if previous == nil {
+		sampleRate := 0
+		if audio, err := aac.ParseFormat(format.audioConfig); err == nil {
+			sampleRate = audio.SampleRate
+		}
+		previous, err = new(streamFormat), c.publisher.WriteMetadata(format.rung, sampleRate)
+	}
+	if err == nil && !format.hasVideoOf(previous) {
+		err = c.publisher.WriteVideoFormat(decodeTime, format.sps, format.pps)
+	}
+	if err == nil && format.audioConfig != nil && !bytes.Equal(format.audioConfig, previous.audioConfig) {
+		err = c.publisher.WriteAudioFormat(decodeTime, format.audioConfig)
+	}
+	return err
+}
+
+func (c *rtmpConnection) finish(ctx context.Context) {
+	if c.socket.SetWriteDeadline(time.Now().Add(finishTimeout)) != nil || c.publisher.Unpublish() != nil {
+		return
+	}
+	if socket, canCloseWrite := c.socket.(interface{ CloseWrite() error }); canCloseWrite && socket.CloseWrite() == nil {
+		wait.Sleep(ctx, finishTimeout)
+	}
+}

@@ -1,0 +1,48 @@
+# Restreaming: outputs are cursors in a relay's window
+
+## Problem
+
+A seller streams to several platforms at once. An output must survive a failover with at most one reconnection, a slow target must delay nothing, and the URL comes from an API
+client, so it must not reach the cluster's own network or show its key.
+
+## Decisions
+
+The options were compared on paper, and only the chosen ones were built.
+
+**Relays send.**
+
+| Node | Why not |
+|---|---|
+| The ingest node | It has frames before they are committed, so an output would not be what was broadcast. Native hosts have no ingest node, and every move of a host would reconnect all targets. |
+| The writer | Each takeover would reconnect, and a target's bytes would compete with commits. |
+| A new role, or the archiver | A deployment would need another process before the feature works. |
+| **A relay** | It already has every rung in memory, follows takeovers, hears of a takedown with each barrier, and passes demand to the transcoder. |
+
+**No ffmpeg.** A process per target would have the key in its arguments, resolve the name again after the guard had judged it, and need a copy of the stream through a pipe. The frames only change their container.
+
+**No queue.** Each output is a position in the immutable window, so a slow one holds no memory and needs no policy for overflow, other than a skip at 10 s.
+
+**The RTMP client is the server's reader.** The library's client decodes AMF0 of any depth, so a target could overflow a relay's stack, and its errors quote the server's description, which can have the key.
+
+**A control node assigns, and the assignment stays.** Rendezvous hashing needs no state, but moves an output back when its relay returns, which is a second reconnection. A relay that claimed outputs in
+etcd would wait 6 s for a lease, and need the right to write webhooks. Control nodes already have each relay's reports, which end with its process. The assignment names a boot ID: a relay that restarted
+just before its outputs moved would otherwise connect, and be displaced.
+
+**Gaps become gray.** Platforms end a stream after some seconds without media, and a host may be away for minutes.
+
+**Backups omit outputs.** A backup is a response of the API, and the key is never returned.
+
+## Measurements
+
+One run on three shared cores, with ffmpeg as an RTMP and an SRT target. The time is until the target had written the start of a new file, which includes 0.5 s of its probing.
+
+| Fault | Reconnections | RTMP | SRT |
+|---|---|---|---|
+| Kill or drain the writer; kill the control node | 0 | | |
+| Drain the relay | 1 | 0.53 s | 0.91 s |
+| Kill the relay | 1 | 2.65 s | 6.41 s, of which the listener needs 3 s to give up the old connection |
+
+## What failed
+
+The first version took a keyframe with another SPS in band for the sign that a transcoder had not started the rung yet, and its unit test agreed. On a running cluster the target got 30 pictures of 72p before 240p,
+because such a rung has the lower rung's init section. The converter now compares the SPS's size with the ladder's.
