@@ -56,6 +56,7 @@ ratio of the threads' CPU time in 7 to 14 such pairs, with 45 channels, 900 view
   The first limit was 250 viewers. An encoder took a commit within 5 ms as evidence of a fast link, which a batch, or a real disk, would have ended. An acknowledgement now says how much of that time was the writer's.
 - **Karatsuba's multiplication** with 256-bit vectors had been left out for lack of registers. The folded powers fit on the stack. Sealing and opening take 7% less time (six pairs side by side on one core), which is about 1% of the system.
   Prefetching the input gave another 2%, within the noise, and was left.
+- **Control nodes** asked for each other's status over a new mutual TLS connection each second, which was 12% of their profile. They now keep it. That was not timed by itself.
 - **`GOGC=100` at origins,** instead of 50, should halve their 8% of collections. The switch could not time it, because the heap needs longer to settle.
 
 On a quiet machine, two runs side by side with 8 cores for the servers of each:
@@ -78,7 +79,6 @@ per edge (calculated). With those thresholds, four large channels had 0.38 hands
 |---|---|
 | Send a record to the third store only when the second is late | About a quarter of the origins' time (estimated). A member's log would have holes, which seals and repairs do not allow, and a paused store would delay commits. |
 | Write payloads without the copy to the aligned buffer | 2.4% of an origin, for padding in every entry and aligned receive buffers |
-| Keep the connections with which control nodes ask for each other's status | 12% of a control node, and 0.6% of the system |
 | Profile-guided optimization | Not measured. The main package's dependencies would be compiled apart from those of the tests. |
 
 The wrong guess was that batches would also help the edges, by warming their caches. A record's viewers are its own, so its cost there does not depend on when the others arrive.

@@ -93,6 +93,8 @@ func NewMember(config Config, client *metadata.Client) (*Member, error) {
 	m := &Member{
 		config: config, directory: dataDirectory(config.DataDirectory), client: client, peerTransport: peerTransport, soleMemberRequests: make(chan struct{}),
 	}
+	// monitorCluster would otherwise make a handshake with each member every clusterCheckDelay.
+	peerTransport.MaxIdleConnsPerHost, peerTransport.IdleConnTimeout = 1, 2*clusterCheckDelay
 	peerTransport.Proxy, peerTransport.DialTLSContext = nil, func(ctx context.Context, _, address string) (net.Conn, error) {
 		return m.dialPeer(ctx, peerTransport.DialContext, address)
 	}
@@ -107,6 +109,7 @@ func (m *Member) Run(ctx context.Context, onJoined func()) error {
 		return err
 	}
 	defer peerServer.Close()
+	defer m.peerTransport.CloseIdleConnections()
 	onJoined = sync.OnceFunc(onJoined)
 	for start := m.startOrJoin; ; {
 		server, err := start(ctx)
