@@ -10,8 +10,8 @@ import (
 )
 
 // listOrigins returns the origins to publish a channel to, in order of preference: this node if it is one, and then the
-// channel's rendezvous order. A host that moves to another ingest node of the region thus keeps its writer. Other regions are listed
-// only if this one has no origin, because a failover would otherwise reach them before it has tried each origin here.
+// channel's rendezvous order. A host that moves to another ingest node of the region thus keeps its writer. Other regions are listed,
+// nearest first, only if this one has no origin, because a failover would otherwise reach them before it has tried each origin here.
 func (s *Server) listOrigins(channel string) []topology.Node {
 	ranked := topology.PreferRegion(s.Self.Region, topology.RankNodes(channel, s.Directory.ListNodes(topology.RoleOrigin)))
 	origins := slices.DeleteFunc(ranked, func(node topology.Node) bool {
@@ -19,6 +19,8 @@ func (s *Server) listOrigins(channel string) []topology.Node {
 	})
 	if s.Origin != nil || len(origins) > 0 && origins[0].Region == s.Self.Region {
 		origins = slices.DeleteFunc(origins, func(node topology.Node) bool { return node.Region != s.Self.Region })
+	} else {
+		s.distances.sortByDistance(origins)
 	}
 	if s.Origin != nil {
 		return slices.Insert(origins, 0, s.Self)

@@ -62,6 +62,7 @@ type Server struct {
 	sockets   socketBudget
 	isolation isolationMonitor
 	pauses    pauseMonitor
+	distances regionDistances
 	// hosts has a *host as the key for each stream that is being published.
 	hosts sync.Map
 	// endReportCount counts the calls of reportSessionEnd that have not reached the writer yet.
@@ -96,6 +97,9 @@ func (s *Server) HostCount() int { return s.sockets.countAuthenticated() }
 // connection, and returns when they have been released.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	go s.pauses.run(ctx)
+	if s.Origin == nil {
+		go s.measureDistances(ctx)
+	}
 	defer context.AfterFunc(s.drainContext, func() { _ = listener.Close() })()
 	wire.AcceptSockets(ctx, drainingListener{listener, ctx, s.drainContext, s.awaitsReportRequest}, s.Logger, func(ctx context.Context, socket net.Conn) {
 		defer socket.Close()

@@ -25,6 +25,8 @@ type HostSession struct {
 	EndCause     SessionEndCause `json:"end_cause,omitempty"`
 	// IsBackup reports that the host's encoder has declared a backup stream. Only the writer sets it.
 	IsBackup bool `json:"backup,omitempty"`
+	// Region is that of the node. Only the writer sets it.
+	Region string `json:"-"`
 }
 
 // VisitFields defines the session's encoding.
@@ -35,4 +37,5 @@ func (s *HostSession) VisitFields(f *codec.Fields) {
 	f.Bool(4, &s.IsIngestNode)
 	codec.Text(f, 5, &s.EndCause)
 	f.Bool(6, &s.IsBackup)
+	codec.Text(f, 7, &s.Region)
 }

@@ -38,11 +38,18 @@ func (p *encoderPath) isHeldByCluster(now time.Time, lacksCPU bool) bool {
 // postponeLossIfHeld reports whether it has restarted a loss timeout that has just expired.
 func (b *broadcast) postponeLossIfHeld(now time.Time) bool {
 	if b.packager.IsLossMarked() || b.session.isFinishing || b.hostSession.EndCause != "" ||
-		!b.path.isHeldByCluster(now, b.service.config.Replication.LacksCPU()) {
+		!b.path.isHeldByCluster(now, b.service.config.Replication.LacksCPU()) && !b.awaitsDistantEncoder(now) {
 		return false
 	}
 	b.recordClusterDelay(now)
 	return true
+}
+
+// awaitsDistantEncoder reports whether the previous writer's encoder may still be on its way here from another region. After the
+// loss of a region, which starts a new timeline, it may not exist any more.
+func (b *broadcast) awaitsDistantEncoder(now time.Time) bool {
+	return b.writer.Last != nil && b.session.attempt == 0 && b.hostSession.Region != b.service.config.Self.Region && b.hostSession.Region != "" &&
+		now.Sub(b.startTime) < native.MaxReturnDelay
 }
 
 // handleStall runs repeatedly while the writer cannot commit. No encoder can connect in that time, so it is not the host's absence.

@@ -68,12 +68,11 @@ func (s *Service) proxyToRegion(ctx context.Context, encoder *native.EncoderConn
 		return false
 	}
 	origins := topology.RankNodes(hello.Channel, topology.ListRegionOrigins(s.config.Directory, region))
-	// Each second attempt stays here, because a region that is cut off may still answer this node, and refuse the encoder.
-	if len(origins) == 0 || hello.Attempt%2 == 0 {
+	// Later attempts stay here, and so reach the writer wherever it is, or start one if that region cannot.
+	if len(origins) == 0 || hello.IsRetry || !hello.CanStandBy && hello.Attempt > 1 {
 		return false
 	}
 	s.metrics.forwardedCount.Inc()
 	defer s.metrics.forwardedCount.Dec()
-	origin := origins[hello.Attempt/2%uint64(len(origins))]
-	return encoder.Proxy(ctx, native.Peer{Address: origin.PeerAddress, IsDistant: true}, s.config.PeerDialer) == nil
+	return encoder.Proxy(ctx, native.Peer{Address: origins[0].PeerAddress, IsDistant: true}, s.config.PeerDialer) == nil
 }

@@ -125,7 +125,7 @@ func (b *broadcast) acceptEncoder(conn *native.EncoderConn, isResumed bool) {
 	b.session.isFinishing, b.session.changesFormat, b.session.encoderID = false, false, hello.EncoderID
 	b.health.setHasEncoder(true)
 	hostSession := hello.HostSession
-	hostSession.EncoderID, hostSession.IsBackup = hello.EncoderID, hello.IsBackup
+	hostSession.EncoderID, hostSession.IsBackup, hostSession.Region = hello.EncoderID, hello.IsBackup, hello.HostRegion
 	b.setHostSession(hostSession)
 
 	acceptance := native.Acceptance{

@@ -346,7 +346,7 @@ func (c *connector) sendHello(conn *wire.Conn, recordAnswer func()) (Acceptance,
 		Channel: config.Channel, StreamKey: config.StreamKey, SessionID: config.SessionID, Attempt: c.attempt,
 		Format: config.Format, Identity: c.publisher.GetIdentity(), IsEndRequest: config.isEndRequest,
 		HasDates: config.HasDates, silenceTimeout: c.retry.timeout, acceptsNotices: true, awaitsAcknowledgements: true,
-		IsBackup: config.IsBackup, CanStandBy: true, HostRegion: config.Region,
+		IsBackup: config.IsBackup, CanStandBy: true, HostRegion: config.Region, IsRetry: c.retry.failureCount > min(c.retry.acknowledgementCount, 1),
 		RequestsRegions: config.ListOrigins == nil && time.Since(c.regions.listTime) > regionListLifetime,
 	}
 	if !config.OpenTime.IsZero() {

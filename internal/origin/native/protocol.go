@@ -90,6 +90,8 @@ type Hello struct {
 	RequestsRegions bool
 	// HostRegion is that of the node to which the host has connected. That node sets it.
 	HostRegion string
+	// IsRetry reports that an attempt has failed since the end of the last connection that committed anything.
+	IsRetry bool
 
 	// forwardingDelay is the longest time that the hello can have spent at its forwarders.
 	forwardingDelay time.Duration
@@ -185,6 +187,7 @@ func (h *Hello) visitExtension(f *codec.Fields) {
 	f.Bool(7, &h.CanStandBy)
 	f.Bool(8, &h.RequestsRegions)
 	codec.Text(f, 9, &h.HostRegion)
+	f.Bool(10, &h.IsRetry)
 }
 
 func unmarshalHello(body []byte) (Hello, error) {
