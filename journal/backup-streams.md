@@ -21,6 +21,18 @@ A show went dark for 6 s when its ingest node was lost: the encoder had to notic
 The first keyframe must be newer than the last frame by the round trip to the standby, and by at least 50 ms. Capture times are estimated from arrivals, so a distant
 stream looks newer than it is.
 
+## Measurements
+
+`TestSwitchToTheBackupStreamIsFast`: two transcoded ffmpeg streams with B-frames, on three cores. Longest interval between parts at an edge, one run each. None had a gap.
+
+| The primary | RTMP to SRT | SRT to RTMP |
+|---|--:|--:|
+| Encoder stopped | 1.07 s | 1.30 s |
+| Encoder killed | 1.24 s | 1.04 s |
+| Encoder paused | 1.00 s | 1.03 s |
+| Ingest node killed | 1.02 s | 1.02 s |
+| Ingest node paused | 1.12 s | 1.09 s |
+
 ## What remains
 
 - Without a clock in the streams, nothing shows that one encoder has more latency than the other. Comparing their audio could.

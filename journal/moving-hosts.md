@@ -17,11 +17,34 @@ region, whose origins forwarded it with a dial timeout of 300 ms: two handshakes
 | An ingest node disconnects its hosts then | Viewers elsewhere cannot get their shows, and only the host can reach another region. | |
 | Each connection to a distant origin measures its round trip in its handshakes, and adds it to the silence timeout | It needs no state, and is right at the first attempt. | A table of round trips per region would need probes, and a default before the first. |
 
+## Placement and drains
+
+| Choice | Why | Rejected |
+|---|---|---|
+| The writer hands over to the channel's region, or after 5 s to its host's | One rule serves the setting, a backup in another region, and the end of a drain. | |
+| Only an encoder's first attempt goes straight to the assigned region | A new show starts there. If that region is broken, the later attempts keep the show on the air. | Refusing the show would make the setting a guarantee, and the region a single point of failure. |
+| A region's drain is a key in etcd. Each node runs its usual drain, executes itself again, and waits before it registers. | There is one way to drain, and a supervisor cannot undo it. | A reversible draining state would need a way back in every role. A signal to each node is undone by `Restart=always`. |
+
+## Measurements
+
+`e2e/host/regions_test.go`, with 80, 170 and 250 ms between the regions, also for the hosts. They start in the first region. Longest interval between parts at an edge of the second, on three cores of a busy machine:
+
+| Event | Native | RTMP | Host page |
+|---|--:|--:|--:|
+| The region is killed; RTMP has an SRT backup 250 ms away | 2.0 s | 2.4 s | 2.4 s |
+| It is paused | 1.9 s | 2.2 s | 2.3 s |
+| It is cut off | 2.1 s | 2.5 s | 2.8 s |
+| It is drained | 0.7 s | 0.7 s | 1.1 s |
+| The channel is assigned to the region 250 ms away | 1.7 s | 1.9 s | 1.6 s |
+
 ## What went wrong
 
 - With two regions that were cut off, the publisher alternated between them, because each was the other's nearest. It now skips those that it has left since its last acceptance.
 - A publisher with one configured address left the region when that origin failed. A tier of under three addresses now gets listed ones too.
+- In the first drain, the RTMP show had 3.2 s between parts and 2 s of gaps. Its ingest node listed the other regions' origins in rendezvous order, whereas the broadcast went to the nearest
+  region, and the new writer waited only 1.5 s. Ingest nodes now measure which region is nearest, and a writer waits longer for an encoder from another region. The two changes were measured only together.
 
 ## What remains
 
+- A move to a distant region pauses for the handshakes with it. Opening that connection before the handover would save two round trips.
 - A host stays in its new region until it fails there or starts again.
