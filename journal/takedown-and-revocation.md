@@ -35,6 +35,12 @@ renews its token would let the viewer back in. State is bounded because a token 
 **CDNs.** A signed URL is valid until it expires. Signatures of 2 s would need a router request per viewer every second, and no stock player makes one. Named viewers of a private
 channel therefore stay on the edges. The cost is the CDN's capacity for them. A cache that asks for `authorize` does work, and gets a key per viewer while the edge may lack a revocation.
 
+**Batches.** Each revocation rewrites the channel, and a takeover's transaction depends on the channel's revision. A control node therefore writes up to 100 revocations of a channel
+at once, at most every 100 ms. 9,990 concurrent ones took 14 s.
+
+**The hot path.** The first version wrapped the authorization in another function, and a public request for a part took 429 ns in the handler instead of 406. With the checks as
+branches inside it, that is 421 ns. These are medians of 14 alternating runs of a loop without sockets. The remaining 15 ns, twice per part, are 0.1% of the 31 µs that a part costs an edge.
+
 ## The budget
 
 Admission counts connections that play, with a delay of 200 ms, and admits an established one without asking. A limit there would let a client establish connections slowly and then

@@ -19,17 +19,22 @@ import (
 	"vaselka/player/httpplayer"
 )
 
-func TestPlayersFollowRenewalsRevocationsAndTakedowns(t *testing.T) {
-	t.Parallel()
+// startPrivateShow starts the channel "shop" in a cluster with playback keys.
+func startPrivateShow(t *testing.T) (_ *launcher.Cluster, issueToken func(viewerID string) string) {
 	keyPath := harness.WriteTemporaryFile(t, "playback.keys", rand.Text()+rand.Text())
 	cluster := harness.StartCluster(t, launcher.Config{
 		NodeCounts:    map[topology.Role]int{topology.RoleControl: 1},
 		ConfigureNode: func(node *launcher.NodeConfig) { node.Environment = []string{"VASELKA_PLAYBACK_KEY_FILE=" + keyPath} },
 	})
 	harness.StartChannel(t, cluster, "shop")
-	issueToken := func(viewerID string) string {
+	return cluster, func(viewerID string) string {
 		return strings.TrimSpace(harness.RunChannelCommand(t, cluster, "token", "shop", "--viewer-id", viewerID))
 	}
+}
+
+func TestPlayersFollowRenewalsRevocationsAndTakedowns(t *testing.T) {
+	t.Parallel()
+	cluster, issueToken := startPrivateShow(t)
 	first := issueToken("ann")
 	page := harness.OpenPage(t, cluster.PlaybackURL+"/watch/shop?token="+first)
 	viewer, err := httpplayer.Start(httpplayer.Config{Player: player.Config{URL: cluster.PlaybackURL + "/t/" + first + "/live/shop/index.m3u8"}})
@@ -63,4 +68,19 @@ func TestPlayersFollowRenewalsRevocationsAndTakedowns(t *testing.T) {
 	harness.RunChannelCommand(t, cluster, "set", "shop", "--suspended=false")
 	harness.StartChannel(t, cluster, "shop")
 	harness.WaitForLivePicture(t, page)
+}
+
+func TestBrowsersOwnClientGetsARenewedToken(t *testing.T) {
+	t.Parallel()
+	cluster, issueToken := startPrivateShow(t)
+	page := harness.OpenPage(t, "about:blank")
+	require.NoError(t, page.AddStartScript(t.Context(), "delete globalThis.MediaSource"))
+	require.NoError(t, page.Navigate(t.Context(), cluster.PlaybackURL+"/watch/shop?token="+issueToken("ann")))
+	harness.WaitForScript(t, page, `playback.state === "live"`)
+	renewed := issueToken("bob")
+	require.NoError(t, page.Evaluate(t.Context(), fmt.Sprintf("playback.setToken(%q)", renewed), nil))
+	harness.RunChannelCommand(t, cluster, "revoke-viewer", "shop", "ann")
+	harness.WaitForScript(t, page, fmt.Sprintf(`playback.state === "live" && document.querySelector("video").src.includes(%q)`, renewed))
+	harness.RunChannelCommand(t, cluster, "set", "shop", "--suspended")
+	harness.WaitForText(t, page, "notice", "A moderator has suspended this channel")
 }
