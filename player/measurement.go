@@ -98,7 +98,7 @@ func (s *session) measureUpstreamWait(now time.Duration, transfer *entry) time.D
 	if transfer.hasHeaders {
 		now = transfer.firstByteTime
 	}
-	return min(max(0, now-s.predictDueTime(transfer)), upstreamWaitFactor*s.clock.upstreamDelay)
+	return min(max(0, now-s.predictDueTime(transfer)), upstreamWaitFactor*s.clock.upstreamDelay+s.pathway.polling.getAllowance())
 }
 
 // describeTransfer returns what has been observed of an entry's response up to now.

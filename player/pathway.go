@@ -75,6 +75,7 @@ type pathwayState struct {
 	attemptCount, mediaAttemptCount   int
 	refusalExpiry, mediaRefusalExpiry time.Duration
 
+	polling pollDetector
 	// isSlow describes the newest playlist.
 	isSlow             bool
 	comparisonCount    int
@@ -184,11 +185,11 @@ func (s *session) recordCDNMediaRefusal(now time.Duration, response refusal) {
 
 // reviewPathway follows each new part, whose playlist took lag longer from the edge than the earliest ones. A slow CDN and a
 // slow link look alike, so the player compares the CDN with its backup unless a lower bitrate can still help.
-func (s *session) reviewPathway(now time.Duration, active *connection, lag time.Duration) {
+func (s *session) reviewPathway(now time.Duration, active *connection, lag, waitTime time.Duration) {
 	state := &s.pathway
 	state.attemptCount, state.isSlow = 0, false
 	if !s.isOnCDN(active) {
-		state.advice.LeaveDuration = 0
+		state.advice.LeaveDuration, state.polling = 0, pollDetector{}
 		return
 	}
 	if interval := state.advice.ReportInterval; state.leaseEnd == 0 && interval > 0 {
@@ -196,8 +197,13 @@ func (s *session) reviewPathway(now time.Duration, active *connection, lag time.
 		state.leaseEnd, state.leaseDuration = now+reportLead+s.drawTime(interval), interval
 	}
 	isLinkIdle := now-s.arrivals.lastByteTime > maxBackToBackTime
-	if clock := &s.sendClock; isLinkIdle {
+	state.polling.addPlaylist(now, lag, waitTime)
+	if clock := &s.sendClock; isLinkIdle || state.polling.isPolling {
 		cacheDelay := min(lag, maxCacheDelay, maxServerDelay-clock.serverDelay)
+		if state.polling.isPolling {
+			cacheDelay = min(lag, pollPeriod)
+			lag -= cacheDelay
+		}
 		s.roundTrip.lastLinkLag -= cacheDelay
 		clock.serverDelay += cacheDelay
 		clock.peakServerDelay = max(clock.peakServerDelay, clock.serverDelay)

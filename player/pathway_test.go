@@ -29,9 +29,9 @@ type cdnState struct {
 	// errorExpiries is keyed by URL.
 	errorExpiries map[string]time.Duration
 	// These apply to firstCDN. failureStatus, unless it is 0, answers its next playlist request.
-	delay, jitter time.Duration
-	isClosed      bool
-	failureStatus int
+	delay, jitter   time.Duration
+	isClosed, polls bool
+	failureStatus   int
 }
 
 func formatDirectory(server, directory string) string {
@@ -43,6 +43,10 @@ func formatDirectory(server, directory string) string {
 
 func (s *session) getCDNDelay(request player.Request) time.Duration {
 	if request.Source.Server == firstCDN {
+		// Another viewer's request for the same object is waiting at the edge.
+		if s.cdn.polls && rand.New(rand.NewPCG(uint64(request.ID), 1)).IntN(5) == 0 {
+			return 400 * time.Millisecond
+		}
 		if s.cdn.jitter == 0 || request.Kind != player.RequestPlaylist {
 			return s.cdn.delay
 		}
@@ -99,6 +103,7 @@ func (s *session) formatCDNAdvice(request *heldRequest) string {
 func (s *session) changeCDN(draw indexDrawer) {
 	s.edges = drawValue(draw, "pathways", [2]string{firstCDN, secondCDN}, [2]string{firstCDN, primary}, [2]string{secondCDN, firstCDN})
 	s.cdn.delay, s.cdn.isClosed = drawValue(draw, "CDN delay", 0, 0, 600*time.Millisecond), drawValue(draw, "closed", false, false, true)
+	s.cdn.polls = drawValue(draw, "CDN polls", false, true)
 	s.cdn.failureStatus = drawValue(draw, "CDN failure", 0, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusForbidden)
 	s.setFault(firstCDN, drawValue(draw, "CDN fault", faultNone, faultNone, faultPaused, faultKilled, faultCutOff, faultDraining))
 }
@@ -152,6 +157,22 @@ func TestBusyCacheIsNoCongestion(t *testing.T) {
 	for range 30 {
 		s.requireReach(time.Second, 0)
 		require.Equal(t, topRung, s.getStatus().Rung)
+	}
+}
+
+func TestCacheThatPollsIsNoCongestion(t *testing.T) {
+	for seed := range uint64(5) {
+		s := startCDNSession(t, seed, secondCDN)
+		s.cdn.polls = true
+		s.setFault(secondCDN, faultKilled)
+		s.runFor(time.Minute)
+		topRungCount := 0
+		for range 30 {
+			if s.runFor(time.Second); s.getStatus().Rung == topRung {
+				topRungCount++
+			}
+		}
+		require.GreaterOrEqual(t, topRungCount, 25, "seed %d", seed)
 	}
 }
 

@@ -156,7 +156,7 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 		s.roundTrip.addLag(min(lag, waitTime), min(linkLag, waitTime))
 		s.detectLadderChange(now, playlist)
 		s.endFailover(now, slot)
-		s.reviewPathway(now, slot, min(linkLag, waitTime))
+		s.reviewPathway(now, slot, min(linkLag, waitTime), waitTime)
 		s.reviewEdge(now)
 		s.bitrateCeiling, s.playlistRequestTime = answered.bitrateCeiling, max(s.playlistRequestTime, answered.requestTime)
 		s.canPredict, s.fetchResumeTime, s.refusalStatus = !playlist.lastPart().IsGap, 0, 0

@@ -1,5 +1,6 @@
 // Turns the progress of responses into samples, and describes the session to the rung selector.
 
+import { pollPeriod } from "./cache-polling.js";
 import { type FetchState, findHighestRung } from "./abr/prediction.js";
 import { measureBodyRate, measureService, type Sample } from "./estimator.js";
 import { deadline } from "./latency.js";
@@ -77,7 +78,7 @@ export function recordEdgeAnswer({ arrivals, roundTrip }: Session, now: Duration
 
 function measureUpstreamWait(session: Session, now: Duration, entry: Entry): Duration {
   const wait = (entry.firstByteTime ?? now) - predictDueTime(session, entry);
-  return Math.min(Math.max(0, wait), upstreamWaitFactor * session.clock.upstreamDelay);
+  return Math.min(Math.max(0, wait), upstreamWaitFactor * session.clock.upstreamDelay + (session.pathway.polling.isPolling ? pollPeriod : 0));
 }
 
 /** Returns what has been observed of an entry's response up to now. */

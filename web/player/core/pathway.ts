@@ -1,5 +1,6 @@
 // Handles a CDN, which answers from a cache that has each playlist and each error for a second, and hides the player from the edge.
 
+import { maxCacheDelay, maxCDNLag, PollDetector, pollPeriod } from "./cache-polling.js";
 import { findConnection, migrationInterval } from "./connection.js";
 import type { CoreRequest } from "./driver.js";
 import type { Refusal } from "./events.js";
@@ -18,10 +19,7 @@ const errorLifetime = 2500 * millisecond;
 const attemptDelay = 50 * millisecond;
 /** Keeps a blocking request within the two segments that an edge accepts. */
 const maxSkippedPartCount = 9;
-/** A cache answers its waiting viewers in turn, so this much of a playlist's lag on an idle link counts as server delay. */
-const maxCacheDelay = 100 * millisecond;
-/** A CDN is slow if a playlist is maxCDNLag later than the earliest ones, or if even those take maxCDNRoundTrip. */
-const maxCDNLag = 250 * millisecond;
+/** A CDN is also slow if even its earliest playlists take this long. */
 const maxCDNRoundTrip = 400 * millisecond;
 const maxComparisonDoublingCount = 4;
 /** How long before the end of its lease a player may send the next report. */
@@ -111,12 +109,13 @@ export function recordCDNMediaRefusal({ pathway }: Session, now: Duration, { sta
  * Follows each new part, whose playlist took lag longer from the edge than the earliest ones. A slow CDN and a slow link look
  * alike, so the player compares the CDN with its backup unless a lower bitrate can still help.
  */
-export function reviewPathway(session: Session, now: Duration, active: Connection, lag: Duration): void {
+export function reviewPathway(session: Session, now: Duration, active: Connection, lag: Duration, waitTime: Duration): void {
   const { pathway, migration, sendClock } = session;
   pathway.attemptCount = 0;
   pathway.isSlow = false;
   if (!isOnCDN(session, active)) {
     pathway.leaveDuration = 0;
+    pathway.polling = new PollDetector();
     return;
   }
   if (!pathway.leaseEnd && pathway.reportInterval) {
@@ -125,8 +124,11 @@ export function reviewPathway(session: Session, now: Duration, active: Connectio
     pathway.leaseDuration = pathway.reportInterval;
   }
   const isLinkIdle = now - session.arrivals.lastByteTime > maxBackToBackTime;
-  if (isLinkIdle) {
-    const cacheDelay = Math.min(lag, maxCacheDelay, maxServerDelay - sendClock.serverDelay);
+  pathway.polling.addPlaylist(now, lag, waitTime);
+  const { isPolling } = pathway.polling;
+  if (isLinkIdle || isPolling) {
+    const cacheDelay = isPolling ? Math.min(lag, pollPeriod) : Math.min(lag, maxCacheDelay, maxServerDelay - sendClock.serverDelay);
+    if (isPolling) lag -= cacheDelay;
     session.roundTrip.lastLinkLag -= cacheDelay;
     sendClock.serverDelay += cacheDelay;
     sendClock.peakServerDelay = Math.max(sendClock.peakServerDelay, sendClock.serverDelay);

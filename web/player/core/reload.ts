@@ -100,7 +100,7 @@ function recordNewPart(session: Session, now: Duration, reload: Reload, playlist
   session.roundTrip.addLag(Math.min(lag, waitTime), Math.min(linkLag, waitTime));
   detectLadderChange(session, now, playlist);
   endFailover(session, now, connection);
-  reviewPathway(session, now, connection, Math.min(linkLag, waitTime));
+  reviewPathway(session, now, connection, Math.min(linkLag, waitTime), waitTime);
   reviewEdge(session, now, connection);
   session.bitrateCeiling = reload.bitrateCeiling;
   session.playlistRequestTime = Math.max(session.playlistRequestTime, reload.requestTime);

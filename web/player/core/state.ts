@@ -1,5 +1,6 @@
 // The state that the functions of this directory share.
 
+import { PollDetector } from "./cache-polling.js";
 import { RungSelector } from "./abr/selector.js";
 import { LiveClock } from "./clock.js";
 import type { Driver, Settings } from "./driver.js";
@@ -170,6 +171,7 @@ export class Pathway {
   refusalExpiry: Duration = 0;
   mediaAttemptCount = 0;
   mediaRefusalExpiry: Duration = 0;
+  polling = new PollDetector();
   /** Describes the newest playlist. */
   isSlow = false;
   comparisonCount = 0;
