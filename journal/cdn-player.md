@@ -37,3 +37,22 @@ The last is one run of 600 viewers, Varnish and the cluster on three cores, wher
 | Up to 150 ms | 3,020 | 92.89%, 5.2 | 2,820 |
 
 The last row also moved three times as many requests to the edges. A CDN's own send time, such as Fastly's `X-Timer`, would separate the delays, but no two vendors share one.
+
+## A cache that polls
+
+Through nginx, 15 to 25% of the playlists took 400 to 600 ms, each between timely ones, and so did parts. One run each, with 120 viewers on the reference traces. Direct delivery gave 95.4% and 3,102 kbit/s.
+
+| Rule | Deal reach | kbit/s |
+|---|--:|--:|
+| None | 94.9% | 2,176 |
+| Excuse 500 ms while 30% of the waits are 470 to 600 ms | 95.0 to 95.2% | 2,207 to 2,260 |
+| Always excuse 500 ms | 94.7% | 3,189 |
+| Detect isolated delays, and excuse only the parts' wait | 95.1% | 2,282 |
+| The same, and only the late playlists | 95.1% | 2,824 |
+| Both | 95.0% | 2,945 |
+| **Both, and every playlist's lag** | 95.0% | 3,006 |
+
+The second row was a wrong guess of the pattern: after a poll the next playlists are already cached, so the share never reached 30%. A crowd's queue delays consecutive playlists
+alike, so the excuse ends after 1.5 s without a timely one. With the rule forced on, the simulated crowds had the same deal reach (93.01%) and bitrate as without it.
+
+Excusing 100 ms of each part's wait on every CDN gained nothing through Varnish: 2,792 against 2,821 kbit/s with 500 viewers, where direct delivery gave 3,003.

@@ -108,3 +108,24 @@ to the link. During a join the player removes that supposed queue from arrival t
 
 New timings made one seed of `TestEdgesDiscardAWindowThatIsAheadOfTheLog` fail. After a restore of etcd, an edge discarded its window, and received it again from a relay
 that had not noticed yet. A barrier of the new log then confirmed the union. A barrier now counts only if its record is in the timeline of the window's last.
+
+## An edge listed what it could not deliver
+
+A shed rung stayed in its playlist, and got one part per round trip. A client that ignored the ceiling therefore timed out on listed parts for as long as it followed the rung.
+
+| Option | Verdict |
+|---|---|
+| List a part only when its payload has arrived | Not built. At 0.5% loss, a third of the 1080p parts (90 packets each) lose one, and each would be a 503 for a blocking request. |
+| Mark the parts as gaps at that edge | Not built. A playlist would no longer be a function of the log, and a part would be a gap at one edge and not at the next. |
+| Redirect to an edge near the writer | Not built. Edges know no other edges, and it would send a far site's viewers across the same long distance. |
+| **Refuse the rung's playlist** | Chosen. What was listed before is a bounded debt. |
+
+With 1080p on 4 Mbit/s and 150 ms, 17 parts were listed before the refusal, and all arrived, the last after 5.3 s. Their requests are now held beyond 4 s.
+
+The old retry listed the rung again at once, and with it 12 s of parts that the edge lacked. A retry is now a trial without a listing. Its first version passed wrongly: 5 Mbit/s through 4
+falls behind by only a second in 5 s, which is under the limit. A trial now lasts until no pushed part is late by more than a part and a round trip.
+
+Our player first learned the ceiling only from a playlist with status 200, which it no longer got on that rung. It then waited for the parts that it took to be in the edge's socket, and
+missed 2 s. It now asks for the lowest rung's playlist, and starts the segment again.
+
+A request for an old part also prefetched 3 s behind it, into a lane that delivers in order. Over a far link that is now the rest of its segment. This was not measured by itself.

@@ -1,0 +1,53 @@
+# Viewers in regions
+
+## Problem
+
+A viewer's primary, backup and router were in one region, and a relay's only source was the writer. So a region's loss ended its viewers' playback, and one failed link ended a channel
+for a whole region. Benchmarks could show neither, because viewers crossed no link.
+
+## Where a viewer goes
+
+| Option | Verdict |
+|---|---|
+| Put the backup into another region | Not built. Every failure of one edge would send its viewers 80 to 250 ms away, and they stay if the primary does not return. |
+| Give the player a list of routers | Not built. It adds two handshakes and a round trip to a far router, and does nothing for stock players. |
+| **List a third edge in another region** | Chosen. It costs five lines of the multivariant playlist, and no request until it is needed. |
+
+The third edge is in the nearest region, by the kernel's round trip on the router's connections for load reports. With 50% spare capacity that region can take only half of
+the viewers, so the router draws the next one for the share that does not fit.
+
+The player attempts it 300 ms and a handshake after the other two. The risk is the viewer's own outage, after which that attempt's SYN can be the first to pass. A completed
+handshake with only the third edge therefore starts another attempt on the primary, which wins within the usual delay of a backup. The first version did that after any contact with the
+third edge. With paused edges, which accept connections, the further attempts then closed the third edge's connection just before its answer.
+
+`503 not-ready` does not lead to the third edge: a silent host would otherwise make every viewer connect across regions.
+
+A router that is cut off hears no edge of other regions, and so ranked them last, behind its own stale edges. Silence of two other regions now means that it is the one cut off.
+One silent region proves nothing, so a cluster of two regions relies on the players.
+
+## A failed link
+
+Edges already fell back to other regions' relays, but rotated among two candidates and added one every 4 s. In a run in which that was the only way, it took 10.6 s, and a listed part
+was not retrievable for as long. Each edge would also cross by itself. A relay now takes the detour, and edges probe one relay of each region after 2.5 s.
+
+| Step | Result |
+|---|---|
+| The detour in the simulator | Edges are current again after 1.8 s |
+| The same on a cluster | No effect: the access policy let no relay call a relay. The players hid it, since they moved to their third edge. Only the checker's finding for one part led to it. |
+| With the policy | No violation. Viewers waited at most 2.3 to 2.8 s for a part, in three faults. |
+
+The longest detour has 420 ms of round trip, where a confirmation lasts for 580 ms. A relay therefore forwards another relay's barrier at once. The measured round trip is a minimum over 5 to 10 s,
+and would have kept the timeouts of the direct link for that long, so answers carry the sum of their links. The return to the direct link can leave an edge unconfirmed for 40 ms.
+
+## Timeouts for listed parts
+
+Earlier runs had such timeouts without a proven cause, and so had one of these, in which the load generator was late and viewers' media crossed the link emulator in its process.
+The rate limit of the lanes was the suspect. A valid run with a trace of every limit and every shed rung had none of either, and its one finding was the failed link above.
+The cause in the overloaded runs is therefore still not proven. Those rungs would now be refused, and no longer listed.
+
+## Measuring
+
+Viewers connect from one range of addresses per region, and cross the same emulated links as nodes, in series with the model of their own link. Adding the round trip to that model
+would have been cheaper, but would not have applied to browsers, partitions or real sites. Pairs of regions differ by 8 points through their traces alone, so each is compared with the same viewers without links.
+
+The browser test first reported a freeze of 52 ms for hls.js in a silent region, which was too good: its date advances at a seek, before a frame appears. It was 5.4 s.
