@@ -246,6 +246,21 @@ groups:
         annotations:
           summary: Recordings lack segments that were broadcast. The archivers' logs name them.
 
+      - alert: VaselkaOriginsAwaitArchivers
+        expr: sum(vaselka_origin_spool_bytes) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: Origins keep media that no archiver has taken. Recordings get gaps once their spools are full.
+
+      # One seller's wrong key is reported by a webhook.
+      - alert: VaselkaOutputsFailing
+        expr: max(vaselka_cluster_outputs{state="failing"}) >= 5 and max(vaselka_cluster_outputs{state="failing"}) > max(vaselka_cluster_outputs{state="live"})
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Most outputs fail. Check the relays' outgoing connections; "vaselka channel outputs" has the errors.
+
       - alert: VaselkaReplayUnavailable
         expr: sum(rate(vaselka_replay_responses_total{code="503"}[2m])) / sum(rate(vaselka_replay_responses_total[2m])) > 0.05
         for: 3m
@@ -257,4 +272,4 @@ groups:
         expr: min(vaselka_node_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: { severity: warning }
         annotations:
-          summary: A node certificate or its CA expires within 30 days. Renew it, and restart the nodes one by one.
+          summary: A node certificate or its CA expires within 30 days. Renew it, and copy the files to the nodes.

@@ -95,9 +95,25 @@ func (s *show) startHost(t *testing.T) *harness.FFmpegHost {
 
 //ci:cores 3
 func TestFFmpegReceivesAShowOverEachProtocol(t *testing.T) {
-	if !harness.EnterNetworkNamespace(t) {
-		return
+	if harness.EnterNetworkNamespace(t) {
+		for _, path := range restreamShow(t) {
+			require.Equal(t, []string{"426"}, slices.Compact(listHeights(t, path)), path)
+		}
 	}
+}
+
+//ci:extended SRT drops packets on a machine that stalls
+//ci:cores 3
+func TestRestreamedShowDecodesWithoutAWarning(t *testing.T) {
+	if harness.EnterNetworkNamespace(t) {
+		for _, path := range restreamShow(t) {
+			harness.PipeThroughFFmpeg(t, "-i "+path+" -map 0:v -map 0:a -enc_time_base:v 1/1000 -f null -", nil)
+		}
+	}
+}
+
+// restreamShow changes the outputs during a show, and returns what the remaining targets have received.
+func restreamShow(t *testing.T) (paths []string) {
 	directory := t.TempDir()
 	require.NoError(t, pki.WriteDirectory(directory, []string{"localhost"}))
 	t.Setenv("SSL_CERT_FILE", pki.GetServerFiles(directory).Authority)
@@ -132,10 +148,9 @@ func TestFFmpegReceivesAShowOverEachProtocol(t *testing.T) {
 	harness.RunChannelCommand(t, s.Cluster, "end", "shop")
 	for id, g := range targets {
 		s.waitForEvent(t, id, admin.EventOutputStopped)
-		path := g.listFiles()[0]
-		require.Equal(t, []string{"426"}, slices.Compact(listHeights(t, path)), id)
-		harness.PipeThroughFFmpeg(t, "-i "+path+" -map 0:v -map 0:a -f null -", nil)
+		paths = append(paths, g.listFiles()[0])
 	}
+	return paths
 }
 
 //ci:extended a slow machine causes further failovers

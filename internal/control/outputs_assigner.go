@@ -22,6 +22,8 @@ const (
 	outputCheckInterval = 200 * time.Millisecond
 	// relayTimeout is how long a relay may lack a current report before its outputs move. A move costs each target a reconnection.
 	relayTimeout = 2 * time.Second
+	// stallTimeout is how long a relay may lack a channel whose writer commits. It outlasts the search for a new writer.
+	stallTimeout = 5 * time.Second
 	// maxOutputWriteCount lets etcd commit the moves of a lost relay together.
 	maxOutputWriteCount = 16
 )
@@ -36,8 +38,13 @@ var outputEvents = map[status.OutputState]string{
 type outputAssigner struct {
 	*API
 	sender *WebhookSender
-	// silentSince has, for each assigned relay without a report, when that was first seen.
-	silentSince map[metadata.Process]time.Time
+	// moveTimes has, for each assignment that does not work, when it is replaced.
+	moveTimes map[outputAssignment]time.Time
+}
+
+type outputAssignment struct {
+	channelName string
+	relay       metadata.Process
 }
 
 // RunOutputAssigner assigns outputs while sender's node is elected, until ctx ends.
@@ -81,15 +88,34 @@ func (a *API) needsRelay(entry outputsEntry) bool {
 }
 
 func (a *outputAssigner) observeRelays(entries []outputsEntry) {
-	silentSince := map[metadata.Process]time.Time{}
+	moveTimes := map[outputAssignment]time.Time{}
 	for _, entry := range entries {
-		if relay := entry.Value.Relay; relay.Name != "" && a.findProcessReport(relay) == nil {
-			if silentSince[relay] = a.silentSince[relay]; silentSince[relay].IsZero() {
-				silentSince[relay] = time.Now()
-			}
+		assignment, moveTime := outputAssignment{entry.Key, entry.Value.Relay}, time.Now().Add(relayTimeout)
+		if report := a.findProcessReport(assignment.relay); report != nil && a.isCutOffFromWriter(report, entry.Key) {
+			moveTime = time.Now().Add(stallTimeout)
+		} else if report != nil || assignment.relay.Name == "" {
+			continue
 		}
+		if earlier, isKnown := a.moveTimes[assignment]; isKnown && earlier.Before(moveTime) {
+			moveTime = earlier
+		}
+		moveTimes[assignment] = moveTime
 	}
-	a.silentSince = silentSince
+	a.moveTimes = moveTimes
+}
+
+// isCutOffFromWriter is false while the writer itself does not work, because no other relay would do better.
+func (a *API) isCutOffFromWriter(relayReport *status.Report, channelName string) bool {
+	state := a.States.Cached(channelName).Value
+	if received, hasWindow := relayReport.Channels[channelName]; hasWindow && !received.IsStale || !state.IsLive() || !state.HasWriter() {
+		return false
+	}
+	report := a.GetReport(state.WriterName())
+	if report == nil {
+		return false
+	}
+	writer := report.Channels[channelName].Writer
+	return writer != nil && !writer.IsSuspended && writer.CommitDelaySeconds < 1
 }
 
 // selectRelay keeps a working relay, and one that no other can replace. It otherwise prefers the writer's region.
@@ -99,10 +125,16 @@ func (a *outputAssigner) selectRelay(entry outputsEntry) metadata.Process {
 	}
 	current := entry.Value.Relay
 	node, isListed := a.Directory.FindNode(current.Name)
-	if silentSince, isSilent := a.silentSince[current]; isListed && node.BootID == current.BootID && !node.IsDraining && (!isSilent || time.Since(silentSince) < relayTimeout) {
+	moveTime, isImpaired := a.moveTimes[outputAssignment{entry.Key, current}]
+	if isListed && node.BootID == current.BootID && !node.IsDraining && (!isImpaired || time.Now().Before(moveTime)) {
 		return current
 	}
-	for _, node := range topology.PreferRegion(a.States.Cached(entry.Key).Value.Region, topology.RankNodes(entry.Key, a.Directory.ListNodes(topology.RoleRelay))) {
+	ranked := topology.PreferRegion(a.States.Cached(entry.Key).Value.Region, topology.RankNodes(entry.Key, a.Directory.ListNodes(topology.RoleRelay)))
+	if a.findProcessReport(current) != nil && !node.IsDraining { // The relays that precede it may have been cut off too.
+		index := slices.Index(ranked, node) + 1
+		ranked = slices.Concat(ranked[index:], ranked[:index])
+	}
+	for _, node := range ranked {
 		if candidate := (metadata.Process{Name: node.Name, BootID: node.BootID}); !node.IsDraining && a.findProcessReport(candidate) != nil {
 			return candidate
 		}

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/transport/memnet"
 )
@@ -57,5 +60,58 @@ func TestOutputsAreValidatedAndNeverShowTheirKeys(t *testing.T) {
 		list, err = f.client.ListOutputs(t.Context(), "shop")
 		require.NoError(t, err)
 		require.Empty(t, list.Outputs)
+	})
+}
+
+func TestOutputsMoveOnlyFromARelayThatDoesNotWork(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startBroadcast(t)
+		_, err := f.client.CreateOutput(t.Context(), "shop", admin.OutputRequest{ID: "a", URL: "rtmp://target.test/app/key"})
+		require.NoError(t, err)
+		setReport := func(name string, isStale bool, state status.OutputState) {
+			f.reports[name] = &status.Report{Channels: map[string]status.Channel{"shop": {IsStale: isStale}}, Outputs: map[string]status.Output{"shop/a": {State: state}}}
+		}
+		for _, name := range []string{"relay-1", "relay-2", "relay-3"} {
+			f.registerNode(t, name, topology.RoleRelay)
+			setReport(name, false, status.OutputLive)
+		}
+		assigner := &outputAssigner{API: f.API, sender: NewWebhookSender(WebhookConfig{Etcd: f.Channels.GetClient(), CheckEtcdSpace: func() error { return nil }})}
+		runAssigner := func(duration time.Duration) (relayName string) {
+			for range duration / outputCheckInterval {
+				var writes errgroup.Group
+				assigner.observeRelays(f.Outputs.ListCached())
+				assigner.updateEntry(t.Context(), &writes, f.Outputs.Cached("shop"))
+				require.NoError(t, writes.Wait())
+				time.Sleep(outputCheckInterval)
+			}
+			return f.Outputs.Cached("shop").Value.Relay.Name
+		}
+		first := runAssigner(time.Second)
+		delete(f.reports, first)
+		require.Equal(t, first, runAssigner(time.Second))
+		second := runAssigner(2 * time.Second)
+		require.NotEqual(t, first, second)
+		setReport(first, true, status.OutputLive)
+		setReport(second, true, status.OutputLive)
+		require.Equal(t, second, runAssigner(time.Minute), "the writer does not work")
+
+		f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: new(status.Writer)}}}
+		third := runAssigner(stallTimeout + time.Second)
+		require.NotContains(t, []string{first, second}, third)
+		setReport(third, false, status.OutputFailing)
+		require.Equal(t, third, runAssigner(time.Minute))
+		_, err = f.client.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsSuspended: new(true)})
+		require.True(t, err == nil || admin.IsPending(err), err)
+		require.Empty(t, runAssigner(time.Second))
+
+		batches, err := assigner.sender.batches.List(t.Context())
+		require.NoError(t, err)
+		var types []string
+		for _, batch := range batches {
+			types = append(types, batch.Value.listWebhooks(batch.Key)[0].Type)
+		}
+		require.Equal(t, []string{admin.EventOutputLive, admin.EventOutputFailed, admin.EventOutputStopped}, types)
 	})
 }

@@ -148,7 +148,9 @@ func (o *output) sendRecords(ctx context.Context, conn connection, start media.P
 			view.FetchPayload(1<<next.rungIndex, next.record.Position)
 		}
 		if next.record == nil || next.isMissing {
-			o.update(func(*status.Output) { o.behindSince = time.Time{} })
+			if !next.isMissing {
+				o.update(func(*status.Output) { o.behindSince = time.Time{} })
+			}
 			view.waitForChange(ctx)
 			continue
 		}

@@ -2,18 +2,37 @@ package restream
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"vaselka/internal/ingest/rtmp"
 	"vaselka/internal/media/aac"
 	"vaselka/internal/transport/wait"
 )
 
-// finishTimeout is how long a server may take to close the connection after the end of the stream.
-const finishTimeout = 3 * time.Second
+const (
+	// finishTimeout is how long a server may take to close the connection after the end of the stream.
+	finishTimeout = 3 * time.Second
+	// maxAnswerRate, in bytes per second, bounds the CPU time that a server can take from the relay. It needs a thousandth of that.
+	maxAnswerRate = 32 << 10
+)
+
+// throttledSocket limits the rate of reads.
+type throttledSocket struct {
+	net.Conn
+	ctx     context.Context
+	limiter *rate.Limiter
+}
+
+func (s throttledSocket) Read(buffer []byte) (int, error) {
+	size, err := s.Conn.Read(buffer[:min(len(buffer), maxAnswerRate)])
+	return size, cmp.Or(err, s.limiter.WaitN(s.ctx, size))
+}
 
 type rtmpConnection struct {
 	socket    net.Conn
@@ -34,7 +53,7 @@ func startRTMP(ctx context.Context, socket net.Conn, target Target, fail context
 		c.socket = tls.Client(socket, &tls.Config{ServerName: target.host, MinVersion: tls.VersionTLS12})
 	}
 	_ = socket.SetDeadline(time.Now().Add(connectTimeout)) // The next read reports a closed socket.
-	if c.publisher, err = rtmp.Publish(c.socket, target.applicationURL, target.application, target.streamName); err != nil {
+	if c.publisher, err = rtmp.Publish(throttledSocket{c.socket, ctx, rate.NewLimiter(maxAnswerRate, maxAnswerRate)}, target.applicationURL, target.application, target.streamName); err != nil {
 		return nil, err
 	}
 	go func() { fail(c.publisher.ReadUntilFailure()) }()
