@@ -17,3 +17,8 @@ These were compared on paper.
 
 The unit is seconds of media served, as in Mux's delivery usage. It includes buffered media that was never shown, and lacks a cache's hits. A replayed channel costs the store one read and one
 write every 10 s.
+
+## What went wrong
+
+The first reader took every listed key for a month. A directory store also lists the temporary file of a write, so a query during a write, or after a crash in one, counted that month twice.
+The first end-to-end test had a tolerance of 10%, and passed each time that it ran. With exact bounds, it failed in 3 of 13 runs.

@@ -5,6 +5,8 @@ package replay
 import (
 	"net/http"
 	"net/url"
+	"regexp"
+	"strconv"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"vaselka/e2e/harness"
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
 	"vaselka/internal/node/launcher"
 )
 
@@ -19,39 +22,52 @@ func TestUsageCountsReplaysOnceAcrossArchivers(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleArchiver: 2}})
 	harness.StartChannel(t, cluster, "shop")
-	harness.WaitUntil(t, "four recorded seconds", func() bool {
-		list, err := cluster.Admin.ListBroadcasts(t.Context(), "shop", url.Values{})
-		return err == nil && len(list.Broadcasts) > 0 && list.Broadcasts[0].BroadcastSeconds >= 4
-	})
 	harness.WaitUntil(t, "the end", func() bool { return cluster.Admin.EndBroadcast(t.Context(), "shop") == nil })
-	var showSeconds float64
-	var endDate time.Time
+	var broadcast admin.Broadcast
 	harness.WaitUntil(t, "the recording's end", func() bool {
-		list, err := cluster.Admin.ListBroadcasts(t.Context(), "shop", url.Values{})
-		if err != nil || list.Broadcasts[0].EndDate == nil {
-			return false
+		if list, err := cluster.Admin.ListBroadcasts(t.Context(), "shop", url.Values{}); err == nil && len(list.Broadcasts) > 0 {
+			broadcast = list.Broadcasts[0]
 		}
-		showSeconds, endDate = list.Broadcasts[0].BroadcastSeconds, *list.Broadcasts[0].EndDate
-		return true
+		return broadcast.EndDate != nil
 	})
-	time.Sleep(2 * time.Second) // Edges cache a recording's state for 0.5 s.
-	for index, archiver := range cluster.ListNodes(topology.RoleArchiver) {
-		harness.WaitUntil(t, "a clip", func() bool {
-			statusCode, _ := harness.FetchURL(t, cluster.PlaybackURL+"/replay/shop/latest/clip.mp4?rung=240p")
+	directory := cluster.FindNode("edge-1").URL + "/replay/shop/" + broadcast.ID + "/"
+	var segment []string
+	harness.WaitUntil(t, "a recorded segment", func() bool {
+		_, playlist := harness.FetchURL(t, directory+"240p.m3u8")
+		segment = regexp.MustCompile(`#EXTINF:([\d.]+),\n(240p/\d+\.m4s)`).FindStringSubmatch(playlist)
+		return segment != nil
+	})
+	segmentSeconds, err := strconv.ParseFloat(segment[1], 64)
+	require.NoError(t, err)
+	// Counters have whole seconds, and must all follow the broadcast.
+	startDate := broadcast.EndDate.Add(time.Second).Truncate(time.Second)
+	time.Sleep(time.Until(startDate))
+
+	// An attempt that fails late may have been counted.
+	var minSeconds, maxSeconds float64
+	replayAndCheckUsage := func(name string, leastSeconds, mostSeconds float64) {
+		harness.WaitUntil(t, name, func() bool {
+			statusCode, _ := harness.FetchURL(t, directory+name)
+			maxSeconds += mostSeconds
 			return statusCode == http.StatusOK
 		})
-		var seconds float64
-		harness.WaitUntil(t, "the replay's usage", func() bool {
-			list, err := cluster.Admin.ListUsage(t.Context(), url.Values{"start_date": {endDate.Format(time.RFC3339Nano)}})
-			if err == nil && len(list.Usage) > 0 {
-				require.Equal(t, "shop", list.Usage[0].ChannelName)
-				seconds = list.Usage[0].ReplayViewerSeconds
+		minSeconds += leastSeconds
+		harness.WaitUntil(t, "the usage of "+name, func() bool {
+			list, err := cluster.Admin.ListUsage(t.Context(), url.Values{"start_date": {startDate.Format(time.RFC3339)}})
+			if err != nil || len(list.Usage) == 0 {
+				return false
 			}
-			return seconds > (float64(index)+0.5)*showSeconds
+			require.Equal(t, "shop", list.Usage[0].ChannelName)
+			require.LessOrEqual(t, list.Usage[0].ReplayViewerSeconds, maxSeconds+0.01)
+			return list.Usage[0].ReplayViewerSeconds > minSeconds-0.01
 		})
-		require.InDelta(t, float64(index+1)*showSeconds, seconds, 0.1*showSeconds)
-		// The restarted archiver sees the counters that it or the other one has stored.
+	}
+	replayAndCheckUsage(segment[2], segmentSeconds, segmentSeconds)
+	// The restarted archivers see the counter that one of them has stored.
+	for _, archiver := range cluster.ListNodes(topology.RoleArchiver) {
 		archiver.Kill()
 		harness.StartAndWaitUntilHealthy(t, archiver)
 	}
+	replayAndCheckUsage(segment[2], segmentSeconds, segmentSeconds)
+	replayAndCheckUsage("clip.mp4?rung=240p", segmentSeconds, broadcast.BroadcastSeconds)
 }

@@ -110,8 +110,9 @@ func (a *Archive) ListReplayUsage(ctx context.Context, channelID uint64, startDa
 		if err != nil {
 			return nil, err
 		}
-		name := strings.TrimPrefix(entry.Key, prefix)
-		if name < startDate.UTC().Format(monthLayout) || !endDate.IsZero() && name > endDate.UTC().Format(monthLayout) {
+		// A directory also lists the temporary file of a write.
+		monthStart, err := time.Parse(monthLayout, strings.TrimPrefix(entry.Key, prefix))
+		if err != nil || !monthStart.AddDate(0, 1, 0).After(startDate) || !endDate.IsZero() && !monthStart.Before(endDate) {
 			continue
 		}
 		month, _, err := a.readReplayMonth(ctx, entry.Key)

@@ -6,9 +6,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/archive"
 	"vaselka/internal/archive/archivetest"
+	"vaselka/internal/archive/objectstore"
 	"vaselka/internal/cluster/status"
 )
+
+func TestReplayUsageIgnoresAFileThatIsBeingWritten(t *testing.T) {
+	const prefix = "v1/replay-usage/0000000000000007/"
+	store, date := archivetest.NewMemoryStore(), time.Date(2027, time.February, 1, 0, 0, 0, 0, time.UTC)
+	destination := archive.New(store)
+	require.NoError(t, destination.AddReplayUsage(t.Context(), 7, []status.ReplayCounter{{ID: 1, StartDate: date, EndDate: date, Seconds: 1}}, date))
+	data, _, err := store.Get(t.Context(), prefix+"2027-02")
+	require.NoError(t, err)
+	require.NoError(t, store.Put(t.Context(), prefix+objectstore.TemporaryPrefix+"1", data))
+	hours, err := destination.ListReplayUsage(t.Context(), 7, time.Time{}, time.Time{})
+	require.NoError(t, err)
+	require.Len(t, hours, 1)
+}
 
 func TestReplayCountersAreStoredOnceInAnyOrder(t *testing.T) {
 	destination, _ := archivetest.Open(t)
