@@ -64,6 +64,14 @@ func (t *takeover) maySkipIntent() bool {
 	return n.config.Self.Region != "" && t.channel.writer == nil && (t.cause != CauseHandover || t.isDistant()) && n.areStatesFresh()
 }
 
+// getSlotDuration returns how long a takeover counts as using CPU time. With regions, most of it is the distance to etcd's leader.
+func (n *Node) getSlotDuration() time.Duration {
+	if n.config.Self.Region != "" {
+		return probeInterval
+	}
+	return barrierTimeout
+}
+
 // regionHandover is a writer's request that another region takes over.
 type regionHandover struct {
 	successorName string

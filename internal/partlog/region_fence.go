@@ -140,6 +140,15 @@ func (t *takeover) advanceFence() (isFenced bool) {
 	return isFenced
 }
 
+// abandonRegion is abandonGeneration without the earlier timelines. The new writer may reach their stores, and no store of the lost one. An
+// archiver would take such a window for the whole broadcast, and leave no room in the recording for the lost timeline.
+func (t *takeover) abandonRegion() (closed State, needsTimeline bool) {
+	if closed, needsTimeline = t.abandonGeneration(); needsTimeline {
+		closed.ClosedGenerations = slices.DeleteFunc(slices.Clone(closed.ClosedGenerations), func(g ClosedGeneration) bool { return g.Timeline != closed.Timeline })
+	}
+	return closed, needsTimeline
+}
+
 // measureFencedDuration returns WriterInfo.FencedDuration. t may be nil.
 func (t *takeover) measureFencedDuration() time.Duration {
 	if t == nil || t.leaseEnd == 0 {

@@ -244,7 +244,7 @@ func (w *Writer) maintainRegionLease() {
 			return
 		}
 		next, level := n.selectRegionLease(current), priorityRepair
-		if workingCount < calculateGrantQuorum(len(current.Arbiters)) {
+		if workingCount <= calculateGrantQuorum(len(current.Arbiters)) { // One more failure would stop the channel.
 			level = priorityUrgent
 		}
 		if next.Epoch == current.Epoch && slices.Equal(next.Arbiters, current.Arbiters) || !n.areStatesFresh() || !n.budget.allows(level, n.readClock()) {

@@ -143,7 +143,7 @@ func (n *Node) admitTakeovers() {
 	for _, c := range n.activeChannels {
 		if t := c.takeover; t != nil && t.isQueued {
 			queued = append(queued, c)
-		} else if t != nil && now-t.slotAt < barrierTimeout+n.commonDelay {
+		} else if t != nil && now-t.slotAt < n.getSlotDuration()+n.commonDelay {
 			s.takeoverCount++
 		}
 	}

@@ -133,7 +133,7 @@ func (t *takeover) advance() {
 	case isFenced:
 		if t.takeSlot() {
 			t.endStep(&t.timing.Seal)
-			t.openGeneration(t.abandonGeneration())
+			t.openGeneration(t.abandonRegion())
 		}
 	case c.state.IsClosing || t.reports != nil:
 		t.isQueued = false

@@ -252,6 +252,10 @@ func (c *channel) checkNewTimeline(next partlog.State) {
 		c.window = nil
 	case len(next.ClosedGenerations) > 0 && next.ClosedGenerations[0].IsAbandoned && next.ClosedGenerations[0].Generation == previous.Generation:
 		w.outcomes["abandoned timeline"]++
+		if len(previous.RegionLease.Arbiters) > 0 && next.ClosedGenerations[len(next.ClosedGenerations)-1].Timeline == previous.Timeline {
+			// The loss of a region ends the window before its timeline.
+			c.window = slices.DeleteFunc(c.window, func(record *recordFacts) bool { return record.Timeline != previous.Timeline })
+		}
 		if p := w.findHost(previous.WriterName()).process; p != nil && p.bootID == previous.Members[0].BootID {
 			w.outcomes["abandoned timeline whose writer still runs"]++
 		}

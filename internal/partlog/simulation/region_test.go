@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -17,13 +18,18 @@ func TestRegionalSeeds(t *testing.T) {
 
 // forEachRegionalWorld runs test on faultless worlds that have one channel in each region, in the order of the regions.
 func forEachRegionalWorld(t *testing.T, worldCount uint64, test func(w *world)) {
+	forEachLoadedRegionalWorld(t, worldCount, regionCount, test)
+}
+
+// forEachLoadedRegionalWorld gives the regions further channels in turn.
+func forEachLoadedRegionalWorld(t *testing.T, worldCount uint64, channelCount int, test func(w *world)) {
 	t.Parallel()
 	for seed := range worldCount {
 		w := newRegionalWorld(seed)
 		w.faultsEndedAt, w.channels, w.regions.leaderIndex = 1, nil, int(seed%regionCount)
-		for _, name := range []string{"channel-0", "channel-1", "channel-2"} {
-			c := newChannel(w, name)
-			c.skipsSequences, c.hasNoReferrals, c.encoderHosts = false, true, w.listRegionHosts(len(w.channels))
+		for index := range channelCount {
+			c := newChannel(w, fmt.Sprint("channel-", index))
+			c.skipsSequences, c.hasNoReferrals, c.encoderHosts = false, true, w.listRegionHosts(index%regionCount)
 			w.channels = append(w.channels, c)
 		}
 		require.NotPanics(t, func() {
@@ -194,5 +200,36 @@ func TestReferralsFromAnotherRegionMoveNoChannel(t *testing.T) {
 			w.listRegionHosts(1)[0].process.node.Confirm(c.name, c.startBarrierCheck())
 		}
 		w.require(c.state.Generation == generation, "the channel was handed over")
+	})
+}
+
+// All encoders of the lost region reach one origin, and its takeovers each wait for a distant etcd.
+func TestManyChannelsLeaveALostRegionAtOnce(t *testing.T) {
+	forEachLoadedRegionalWorld(t, 1, 180, func(w *world) {
+		const lostIndex, duration = 1, 10 * time.Second
+		target := w.listRegionHosts(2)[0]
+		for index := lostIndex; index < len(w.channels); index += regionCount {
+			w.channels[index].encoderHosts = []*host{target}
+		}
+		w.failRegion(regionFaults[0], lostIndex, duration)
+		outage := slices.Max(w.measureLongestOutages(4 * time.Second))
+		w.require(outage < 2800*time.Millisecond, "a channel stopped for %v", outage)
+	})
+}
+
+func TestWriterServesNothingFromBeforeATimelineThatItLacks(t *testing.T) {
+	forEachRegionalWorld(t, 2, func(w *world) {
+		c, first := w.channels[0], w.channels[0].state.Timeline
+		for _, index := range []int{0, 1} { // The channel moves to region 1, and back.
+			c.encoderHosts = w.listRegionHosts(1 - index)
+			w.failRegion(regionFaults[0], index, 4*time.Second+time.Duration(index)*time.Minute)
+			w.runUntil(w.now + 8*time.Second)
+		}
+		w.require(c.state.Region == formatRegion(0), "the channel is in %s", c.state.Region)
+		for _, b := range w.findHost(c.state.WriterName()).process.writers {
+			for record := range b.served {
+				w.require(record.Timeline != first, "the window skips a timeline")
+			}
+		}
 	})
 }
