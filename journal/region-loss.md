@@ -29,3 +29,31 @@ makes the other regions write each of their channels' states once, at the rate o
 
 - A grant that had been delayed for a writer's previous process reached the next one, with a time from the other process's clock, which gave it a lease of 67 s. Seed 807 of the first 5,000 found that. A grant now names its process.
 - The first version asked the arbiters, and revoked in a second round trip. Letting each arbiter decide saved up to 0.3 s in the simulation: the longest outage fell from 2.32 to 2.02 s.
+- During a failed link, three of six faults moved a channel within its region, and so did a region's return. Relays that could not reach the writer asked origins of their own region, whose referrals made it look unreachable.
+  Origins now refer only to writers of their own region.
+- A show moved twice within 20 s, and back to its first region. The third writer loaded the first timeline from its disks, and nothing of the second. Its archivers took the two for neighbours, left no room, and 18 s were
+  missing from the recording without a gap. A writer that replaces a region now drops the timelines before the lost one.
+- A takeover held one of 16 slots for as long as its write to etcd took. With 60 channels at one origin, the last needed 3.5 s in the simulation. With regions, a slot now lasts 100 ms.
+
+## Takeovers through a distant etcd
+
+The targets are 1 s between parts for an origin, and 1.5 s for a zone. The figures are the longest intervals, from single runs on four cores that other work shared.
+
+| Change | Writer killed | Writer paused | Zone, or writer and leader, killed | Writer and leader paused |
+|---|--:|--:|--:|--:|
+| Two writes | 1.1 s | 1.2 s | 2.1 s | |
+| No intent; the state is first read from the nearest member, which a client keeps | 0.50 s | 0.92 s | 2.0 s | |
+| A lost write is repeated when the leader changes | | | 3.0 s | 4.1 s |
+| The nearest member campaigns first, also after a silence | | | 1.6 and 1.3 s | 1.6 s |
+
+The third row ran beside a load of over one process per core. It was meant to include the fourth, but its heartbeats never arrived. The likely cause was the listener's read timeout, which delays the takeover of an HTTP connection;
+an ordinary streamed response works. It shows that the election, and not the client, dominates.
+
+- **No intent.** It showed that etcd was reachable, and ended etcd's renewals of the lease. An answer within 2 s now stands for the first, and only a takeover that must wait for the lease needs the second.
+- **The nearest member first.** It has the longest log, notices an exit first, and is nearest to the origins of the leader's zone. In the order of IDs, the farthest campaigned in two of three kills.
+- **What is left** with the leader in the central region: 0.15 s to notice, a vote of 250 ms, and 250 ms each for the new leader's first entry and for the write. A follower that lacks an entry adds another round trip.
+
+| Not built | Why |
+|---|---|
+| Moving the leader to the central region | It saves 170 ms for the farthest region, but makes the loss of that leader the slowest case, since the other two are 250 ms apart. |
+| A register on the region's origins | It would take etcd out of a takeover, and with it the revision of the stream keys and the outbox, which the same write carries. One write meets the targets unless etcd's leader fails too. |
