@@ -57,3 +57,6 @@ an ordinary streamed response works. It shows that the election, and not the cli
 |---|---|
 | Moving the leader to the central region | It saves 170 ms for the farthest region, but makes the loss of that leader the slowest case, since the other two are 250 ms apart. |
 | A register on the region's origins | It would take etcd out of a takeover, and with it the revision of the stream keys and the outbox, which the same write carries. One write meets the targets unless etcd's leader fails too. |
+
+**Commands.** A control node gave its handshake with a writer 500 ms, which is exactly two round trips of 250 ms. No cue, end or revocation reached a writer in the farthest region. The audit of a recording found that, since no
+scenario had sent a command that far. With regions, the timeout is 1.2 s.

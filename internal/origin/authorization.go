@@ -31,7 +31,7 @@ func (b *broadcast) requestAuthorizationCheck() {
 
 // applyRevocations serves Client.ApplyRevocations.
 func (b *broadcast) applyRevocations() error {
-	ctx, cancel := context.WithTimeout(context.Background(), commandOptions.SilenceTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), findExchangeTimeout(b.service.config.Self))
 	defer cancel()
 	if err := b.service.config.Channels.WaitUntilConfirmed(ctx); err != nil {
 		return err

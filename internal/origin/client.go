@@ -51,7 +51,7 @@ func (c Client) sendCommand(ctx context.Context, writer topology.Node, commandTy
 func (c Client) exchangeMessages(
 	ctx context.Context, writer topology.Node, service string, options wire.Options, request wire.Message,
 ) (wire.Message, error) {
-	dialContext, cancel := context.WithTimeout(ctx, options.SilenceTimeout)
+	dialContext, cancel := context.WithTimeout(ctx, findExchangeTimeout(writer))
 	defer cancel()
 	conn, err := c.Dialer.Dial(dialContext, writer.PeerAddress, service, options)
 	if err != nil {

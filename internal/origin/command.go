@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
 	"vaselka/internal/origin/native"
@@ -28,6 +29,14 @@ const (
 	// commandTimeout exceeds the longest interval between two records.
 	commandTimeout = 2 * time.Second
 )
+
+// findExchangeTimeout bounds a handshake with an origin, or its read from etcd. With regions, each can take two round trips between them.
+func findExchangeTimeout(origin topology.Node) time.Duration {
+	if origin.Region != "" {
+		return commandOptions.SilenceTimeout + 700*time.Millisecond
+	}
+	return commandOptions.SilenceTimeout
+}
 
 // The heartbeats let a Client notice a paused writer and move to its successor.
 var commandOptions = wire.Options{

@@ -89,7 +89,7 @@ type cueConnection struct {
 // SendCueRequest returns once the record that decides the answer is committed.
 func (c *CueClient) SendCueRequest(ctx context.Context, writer topology.Node, request CueRequest) (CueAnswer, error) {
 	startTime := time.Now()
-	connection, callID, replies := c.startCall(writer.PeerAddress)
+	connection, callID, replies := c.startCall(writer.PeerAddress, findExchangeTimeout(writer))
 	defer c.endCall(connection, callID)
 	select {
 	case <-connection.dialed:
@@ -121,7 +121,7 @@ func (c *CueClient) SendCueRequest(ctx context.Context, writer topology.Node, re
 	}
 }
 
-func (c *CueClient) startCall(address string) (_ *cueConnection, callID uint64, replies <-chan cueReply) {
+func (c *CueClient) startCall(address string, dialTimeout time.Duration) (_ *cueConnection, callID uint64, replies <-chan cueReply) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	connection := c.connections[address]
@@ -133,7 +133,7 @@ func (c *CueClient) startCall(address string) (_ *cueConnection, callID uint64, 
 			}
 		})
 		c.connections[address] = connection
-		go c.runConnection(address, connection)
+		go c.runConnection(address, dialTimeout, connection)
 	}
 	c.lastCallID++
 	connection.replies[c.lastCallID] = make(chan cueReply, 1)
@@ -158,9 +158,9 @@ func (c *CueClient) removeConnection(address string, connection *cueConnection, 
 	return true
 }
 
-func (c *CueClient) runConnection(address string, connection *cueConnection) {
+func (c *CueClient) runConnection(address string, dialTimeout time.Duration, connection *cueConnection) {
 	defer c.removeConnection(address, connection, false)
-	ctx, cancel := context.WithTimeout(context.Background(), cueOptions.SilenceTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	connection.conn, connection.dialErr = c.Dialer.Dial(ctx, address, cueService, cueOptions)
 	cancel()
 	if close(connection.dialed); connection.dialErr != nil {
