@@ -30,9 +30,14 @@ type interfaceWindow struct {
 	// standingQueue is nil if the window is disabled.
 	standingQueue      *standingQueue
 	isFull, isDraining bool
-	writes             queue[queuedWrite]
-	queuedSize, size   int
-	updatedAt, fullAt  time.Time
+	// While the interface isShared, the window is full only in a drain. checkedSize is queuedSize at updatedAt.
+	isShared    bool
+	checkedSize int
+	// samplePeriod is the last result of standingQueue.claimSampling.
+	samplePeriod      uint64
+	writes            queue[queuedWrite]
+	queuedSize, size  int
+	updatedAt, fullAt time.Time
 	// fullBurst is the loop's burstNumber at fullAt.
 	fullBurst uint64
 	// waitDuration is the total time for which the window has stayed about full. periodDuration is the time for which it was
@@ -51,6 +56,9 @@ type queuedWrite struct {
 
 // InterfaceWaitDuration returns the total time for which the machine's network interface has held back output.
 func (l *Loop) InterfaceWaitDuration() time.Duration { return l.window.waitDuration }
+
+// IsInterfaceShared reports that other programs keep a queue in the machine's network interface, so that writes do not wait for it.
+func (l *Loop) IsInterfaceShared() bool { return l.window.isShared }
 
 func (w *interfaceWindow) addWrite(write queuedWrite) {
 	if w.standingQueue != nil {
@@ -74,6 +82,9 @@ func (w *interfaceWindow) needsUpdate(now time.Time) bool {
 func (w *interfaceWindow) calculateLimit(isDraining bool) int {
 	if isDraining {
 		return 1
+	}
+	if w.isShared {
+		return w.checkedSize + minInterfaceWindowSize
 	}
 	return max(w.size, minInterfaceWindowSize)
 }
@@ -100,13 +111,18 @@ func (w *interfaceWindow) update(now time.Time, burstNumber uint64, hasLeft, isS
 	} else if !wasFull {
 		w.size = int(float64(w.size) * math.Exp(-elapsed.Seconds()/interfaceWindowLifetime.Seconds()))
 	}
-	// A first-in, first-out queue divides the link as it is divided itself, so the loops may queue as much as other programs.
+	// A first-in, first-out queue divides the link as it is divided itself, so the loops may queue as much as other programs until isShared confirms them.
+	w.isShared, w.checkedSize = w.standingQueue.isShared(now), w.queuedSize
 	otherDelay, isDraining := w.standingQueue.calculateDelay(now)
 	if w.isDraining = isDraining; w.periodDuration >= interfaceRatePeriod+2*otherDelay {
 		w.size = int(float64(w.periodSize) * (interfaceQueueDelay + 2*otherDelay).Seconds() / w.periodDuration.Seconds())
 		w.periodDuration, w.periodSize = 0, 0
 	}
-	if w.updatedAt, w.isFull = now, w.queuedSize >= w.calculateLimit(isDraining); w.isFull {
+	mayWrite := true
+	if isDraining {
+		w.samplePeriod, mayWrite = w.standingQueue.claimSampling(now, w.samplePeriod)
+	}
+	if w.updatedAt, w.isFull = now, !mayWrite || w.queuedSize >= w.calculateLimit(isDraining); w.isFull {
 		if gap := now.Sub(w.fullAt); wasFull || gap < interfaceQueueDelay || gap < maxRefillTime && burstNumber == w.fullBurst {
 			w.waitDuration += gap
 		}

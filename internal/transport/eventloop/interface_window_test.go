@@ -83,9 +83,31 @@ func TestInterfaceWindowCompetesWithOtherPrograms(t *testing.T) {
 	for _, loopCount := range []int{1, 4} {
 		for _, otherDelay := range []time.Duration{2, 8, 20, 40, 80} {
 			share, _ := simulateSharedInterface(loopCount, otherDelay*time.Millisecond)
-			assert.Greater(t, share, 0.3, "%d loops beside %d ms", loopCount, otherDelay)
+			assert.Greater(t, share, 0.6, "%d loops beside %d ms", loopCount, otherDelay)
 		}
 	}
+}
+
+func TestWindowReturnsAfterOtherProgramsHaveStopped(t *testing.T) {
+	shared, now := new(standingQueue), epoch
+	addSamples := func(wait, duration time.Duration) {
+		for end := now.Add(duration); now.Before(end); now = now.Add(50 * time.Millisecond) {
+			if shared.needsSample(now, wait) {
+				shared.addSample(now, wait)
+			}
+		}
+	}
+	addSamples(30*time.Millisecond, 900*time.Millisecond)
+	require.False(t, shared.isShared(now))
+	addSamples(30*time.Millisecond, 300*time.Millisecond)
+	require.True(t, shared.isShared(now))
+	for index := range time.Duration(30) {
+		addSamples(0, 50*time.Millisecond) // A write is dropped.
+		addSamples(30*time.Millisecond, 2*time.Second+index*50*time.Millisecond)
+		require.True(t, shared.isShared(now), "after drop %d", index)
+	}
+	addSamples(0, 4*time.Second)
+	require.False(t, shared.isShared(now))
 }
 
 func TestLoopsDoNotCompeteWithEachOther(t *testing.T) {

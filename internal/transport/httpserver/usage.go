@@ -51,6 +51,8 @@ type Usage struct {
 	IsSpareDurationKnown         bool
 	// InterfaceWaitDuration is the time for which the machine's network interface has held back output.
 	InterfaceWaitDuration time.Duration
+	// IsInterfaceShared reports that other programs keep a queue there, so that it holds back nothing.
+	IsInterfaceShared bool
 	// IsOverloaded reports that the oldest task has waited for longer than a part lasts.
 	IsOverloaded bool
 }
@@ -76,6 +78,7 @@ func (w *loopWorker) Usage() Usage {
 	return Usage{
 		SentSize: w.sentSize, WriteCount: w.writeCount, SpareDuration: w.loop.SpareDuration(), SetupDuration: w.loop.SetupDuration(),
 		IsSpareDurationKnown: true, IsOverloaded: w.isOverloaded, InterfaceWaitDuration: w.loop.InterfaceWaitDuration(),
+		IsInterfaceShared: w.loop.IsInterfaceShared(),
 	}
 }
 

@@ -245,6 +245,28 @@ func TestProbeStaysNearALinkThatSparesSomeSockets(t *testing.T) {
 	assert.Less(t, link.calculateProbedBitrate(), 240e6)
 }
 
+func TestProbeEndsOnceItsFurtherOutputIsNotDelivered(t *testing.T) {
+	for deliveredBitrate, isEnded := range map[float64]bool{200e6: true, 218e6: false} {
+		link := newLinkEstimator(0)
+		link.measuredBitrate, link.probeProgress = 200e6, 0.1
+		for index := range time.Duration(2) {
+			require.InEpsilon(t, 220e6, link.calculateRates(0).pacing, 0.01, "before interval %d", index)
+			link.checkProbe(index*UpdateInterval, 220e6, socketSummary{deliveredBitrate: deliveredBitrate})
+		}
+		assert.Equal(t, isEnded, link.calculateRates(0).pacing < 200e6, "%g bit/s are delivered", deliveredBitrate)
+	}
+}
+
+func TestWaitsForASharedInterfaceLeaveNoLimit(t *testing.T) {
+	link := newLinkEstimator(0)
+	for range 10 {
+		link.updateInterface(interfaceUsage{sentBitrate: 30e6, waitShare: 1})
+	}
+	require.Less(t, link.calculateRates(0).admission, 31e6)
+	link.updateInterface(interfaceUsage{sentBitrate: 30e6, waitShare: 0.5, isShared: true})
+	require.Equal(t, linkRates{math.Inf(1), math.Inf(1), math.Inf(1)}, link.calculateRates(0))
+}
+
 func TestLinkIsDetectedAgainAfterTheProbeHasOutrunThePlayers(t *testing.T) {
 	forEachSeed(t, Config{WorkerCount: 16}, func(t *testing.T, s *simulation) {
 		setMaxRung := func(rung int) {

@@ -137,7 +137,7 @@ func (c *Controller) updateStatus(now time.Duration) {
 		load := worker.load.Load()
 		total.add(&load.demand)
 		sockets.add(load.sockets)
-		output = interfaceUsage{output.sentBitrate + load.output.sentBitrate, max(output.waitShare, load.output.waitShare)}
+		output = interfaceUsage{output.sentBitrate + load.output.sentBitrate, max(output.waitShare, load.output.waitShare), output.isShared || load.output.isShared}
 		processor.fairBitrate = min(processor.fairBitrate, load.processor.fairBitrate)
 		processor.fullRateCapacity += load.processor.fullRateCapacity
 		processor.minRateCapacity += load.processor.minRateCapacity
@@ -146,6 +146,7 @@ func (c *Controller) updateStatus(now time.Duration) {
 	}
 	c.link.update(c.updatedAt, now, sockets)
 	c.link.updateInterface(output)
+	c.link.checkProbe(now, output.sentBitrate, sockets)
 	elapsed := now - c.updatedAt
 	c.updatedAt = now
 	rates := c.link.calculateRates(total.minBitrate + total.viewerCount*total.overheadBitrate)

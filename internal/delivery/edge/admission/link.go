@@ -28,6 +28,10 @@ const (
 	pacingGain = 1.1
 	// drainGain applies instead below the measured rate, so that the bottleneck's queue empties.
 	drainGain = 1.02
+	// maxDrainShare allows for the error of the measured rate, which would refill that queue.
+	maxDrainShare = 0.98
+	// A probe that delivers less than minProbeDeliveredShare of its output returns to failedProbeProgress, which drains its queue.
+	minProbeDeliveredShare, failedProbeProgress = 0.96, -0.9
 
 	// The machine's own interface is the bottleneck if output waits for it for saturatedWaitShare of the time. Waits of
 	// under minWaitShare say nothing about its rate.
@@ -40,8 +44,8 @@ const (
 type linkEstimator struct {
 	configuredBitrate float64
 	// measuredBitrate is the rate that the link delivered just before congestedAt, or infinite.
-	measuredBitrate          float64
-	congestedAt, suspectedAt time.Duration
+	measuredBitrate                    float64
+	congestedAt, suspectedAt, probedAt time.Duration
 	// probeProgress is -1 at congestion, and 0 when the assumed rate reaches measuredBitrate.
 	probeProgress float64
 	// isConfirmed reports that many sockets became unimpaired after the last congestion, which slow links of the
@@ -53,11 +57,17 @@ type linkEstimator struct {
 	hasSlowedSockets bool
 	// output is a moving average.
 	output interfaceUsage
+	// isInterfaceMeasured reports that measuredBitrate comes from waits for the interface.
+	isInterfaceMeasured bool
+	// previousSentBitrate is the output in the interval before the last.
+	previousSentBitrate float64
 }
 
 // interfaceUsage is the output to the machine's network interface, and the share of the time for which it waited.
 type interfaceUsage struct {
 	sentBitrate, waitShare float64
+	// isShared means that other programs keep a queue in it.
+	isShared bool
 }
 
 // linkRates holds the rate that each use of the link may assume.
@@ -71,12 +81,12 @@ func newLinkEstimator(wireBitrate float64) linkEstimator {
 	}
 	return linkEstimator{
 		configuredBitrate: payloadShare * wireBitrate, measuredBitrate: math.Inf(1),
-		congestedAt: -2 * measurementWindow, suspectedAt: -measurementWindow,
+		congestedAt: -2 * measurementWindow, suspectedAt: -measurementWindow, probedAt: -measurementWindow,
 	}
 }
 
 func (e *linkEstimator) isSuspect(now time.Duration) bool {
-	return now-e.suspectedAt < measurementWindow
+	return now-max(e.suspectedAt, e.probedAt) < measurementWindow
 }
 
 // isCongested holds while players step down, and then until the sockets' earlier signs of congestion have expired.
@@ -118,15 +128,37 @@ func (e *linkEstimator) update(previousTime, now time.Duration, sockets socketSu
 		sockets.provenCount == 0 && (isProbing || e.hasSlowedSockets)
 	if isShared && len(e.deliveredBitrates) == rateCount && !e.isCongested(now) {
 		e.congestedAt, e.probeProgress, e.isConfirmed = now, -1, isProbing
-		e.measuredBitrate = slices.Sorted(slices.Values(e.deliveredBitrates))[rateCount/2]
+		e.measuredBitrate, e.isInterfaceMeasured = slices.Sorted(slices.Values(e.deliveredBitrates))[rateCount/2], false
 	}
 }
 
 // updateInterface needs no evidence from the sockets, because no client can make the edge's own interface slow.
 func (e *linkEstimator) updateInterface(usage interfaceUsage) {
+	if usage.isShared && e.isInterfaceMeasured {
+		// The waits so far measured only the share that the edge left itself.
+		e.measuredBitrate, e.isInterfaceMeasured = math.Inf(1), false
+	}
+	if usage.isShared {
+		e.output.waitShare, usage.waitShare = 0, 0
+	}
 	e.output.sentBitrate += (usage.sentBitrate - e.output.sentBitrate) / 2
 	if e.output.waitShare += (usage.waitShare - e.output.waitShare) / 2; e.output.waitShare > saturatedWaitShare {
-		e.measuredBitrate, e.probeProgress = max(e.output.sentBitrate, typicalMinBitrate), 0
+		e.measuredBitrate, e.probeProgress, e.isInterfaceMeasured = max(e.output.sentBitrate, typicalMinBitrate), 0, true
+	}
+}
+
+// checkProbe ends a probe whose further output is not delivered. The bottleneck's queue takes that for some 100 ms, and a verdict
+// from losses would come seconds later, after the answers that they make late.
+func (e *linkEstimator) checkProbe(now time.Duration, sentBitrate float64, sockets socketSummary) {
+	// Acknowledgments lag the output, so it must have been high for two intervals.
+	lastingBitrate := min(sentBitrate, e.previousSentBitrate)
+	e.previousSentBitrate = sentBitrate
+	if e.isInterfaceMeasured || e.calculateProbedBitrate() >= 2*e.measuredBitrate {
+		return
+	}
+	e.probedAt = now
+	if e.probeProgress > 0 && !sockets.isSample && lastingBitrate > e.measuredBitrate && sockets.deliveredBitrate < minProbeDeliveredShare*lastingBitrate {
+		e.probeProgress = failedProbeProgress
 	}
 }
 
@@ -155,7 +187,7 @@ func (e *linkEstimator) calculateRates(minBitrate float64) linkRates {
 	// Losses that a lower rate does not cure must not throttle the edge to a standstill.
 	pacing := pacingGain * max(probed, minBitrate)
 	if e.probeProgress < 0 {
-		pacing = max(drainGain*probed, (1-2*probeMargin)*minBitrate)
+		pacing = max(min(drainGain*probed, maxDrainShare*e.measuredBitrate), (1-2*probeMargin)*minBitrate)
 	}
 	return linkRates{
 		ceilings:  min(probed, limit),

@@ -118,6 +118,7 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 	load.output = interfaceUsage{
 		sentBitrate: 8 * float64(usage.SentSize-w.previous.SentSize) / elapsedSeconds,
 		waitShare:   (usage.InterfaceWaitDuration - w.previous.InterfaceWaitDuration).Seconds() / elapsedSeconds,
+		isShared:    usage.IsInterfaceShared,
 	}
 	isEdgeLate := isSaturated || load.output.waitShare > saturatedWaitShare || usage.IsOverloaded || status.Link.IsCongested
 	var responseRate, overheadBitrate float64
