@@ -27,7 +27,7 @@ function listNames(paths) {
 
 /** These files are behind no public interface, and use only the browser APIs that TypeScript declares. */
 const internalFileNames = [
-  "activity", "boxes", "element-controller", "fetch-driver", "media-buffer", "reporter", "rotator", "socket-pool", "source-playback", "source-writer",
+  "activity", "boxes", "element-controller", "fetch-driver", "frame-fetch", "media-buffer", "reporter", "rotator", "socket-pool", "source-playback", "source-writer",
   "replay/selection", "replay/source-replay",
 ];
 const internalPathPattern = new RegExp(`^player/(core/|(${internalFileNames.join("|")})\\.ts)`);
@@ -39,12 +39,18 @@ const sharedNames = listNames([
 const internalNames = [...listNames(listSources("player").filter((path) => internalPathPattern.test(path)))].filter((name) => !sharedNames.has(name));
 const privateNames = new RegExp(`^(${internalNames.join("|")})$`);
 
-/** @param {string} entryPoint */
-function bundleSource(entryPoint) {
+/**
+ * @param {string} entryPoint
+ * @param {Record<string, string>} define
+ */
+function bundleSource(entryPoint, define = { socketFrameScript: JSON.stringify(socketFrameScript) }) {
   return buildSync({
-    entryPoints: [entryPoint], bundle: true, minify: true, mangleProps: privateNames, mangleQuoted: true, format: "esm", target: "es2022", write: false,
+    entryPoints: [entryPoint], bundle: true, minify: true, mangleProps: privateNames, mangleQuoted: true, format: "esm", target: "es2022", write: false, define,
   }).outputFiles[0].text;
 }
+
+/** The player holds it as a string. The pages' content security policy has its hash. */
+const socketFrameScript = bundleSource("player/socket-frame.ts", {});
 
 /**
  * A page holds its script and its style, so that a first visit needs one request.
@@ -66,6 +72,7 @@ function renderPage(name) {
 const command = process.argv[2];
 const files = [
   ...moduleNames.map((name) => [`built/${name}.js`, bundleSource(`${name}/index.ts`)]),
+  ["built/socket-frame.js", socketFrameScript],
   // The watch page imports it on demand.
   ["built/timeline.js", bundleSource("watch/timeline.ts")],
   ...pageNames.map((name) => [`built/${name}.html`, renderPage(name)]),

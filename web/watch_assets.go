@@ -50,9 +50,9 @@ func readBuiltFile(name string) []byte {
 
 // newPageAsset returns the page for every path below /{name}/.
 func newPageAsset(name string, page []byte) Asset {
-	// Only the page's own script and the router's modules may run, so text from a cue never can. Edges may be on any host.
-	policy := fmt.Sprintf("default-src 'none'; script-src 'self' %s; style-src %s; img-src * data:; connect-src *; media-src * blob:; base-uri 'none'",
-		hashElement(page, `<script type="module">`, "</script>"), hashElement(page, "<style>", "</style>"))
+	// Only the page's own scripts and the router's modules may run, so text from a cue never can. Edges may be on any host.
+	policy := fmt.Sprintf("default-src 'none'; script-src 'self' %s %s; style-src %s; img-src * data:; connect-src *; media-src * blob:; base-uri 'none'",
+		hashElement(page, `<script type="module">`, "</script>"), hashContent(readBuiltFile("socket-frame.js")), hashElement(page, "<style>", "</style>"))
 	return newAsset("/"+name+"/", page, [][2]string{
 		{"Content-Type", "text/html; charset=utf-8"},
 		{"Cache-Control", "max-age=300"},
@@ -72,6 +72,10 @@ func newModuleAsset(directory, name string) Asset {
 func hashElement(page []byte, startTag, endTag string) string {
 	_, remainder, _ := bytes.Cut(page, []byte(startTag))
 	content, _, _ := bytes.Cut(remainder, []byte(endTag))
+	return hashContent(content)
+}
+
+func hashContent(content []byte) string {
 	hash := sha256.Sum256(content)
 	return "'sha256-" + base64.StdEncoding.EncodeToString(hash[:]) + "'"
 }

@@ -22,6 +22,8 @@ import (
 // It records each request, and each text of the list of deals. It also runs in the frame that gives the player a second socket.
 const faultyFetchScript = `{
 	if (window === top) Object.assign(globalThis, { heldPattern: null, refusedPattern: null, refusalStatus: 503, replacement: null, requestURLs: [], dealTexts: [] });
+	// A sandboxed frame cannot read the faults, so the player gets none.
+	Object.defineProperty(HTMLIFrameElement.prototype, "sandbox", { get: () => null });
 	const { fetch: fetchDirectly } = globalThis, { text } = Response.prototype;
 	globalThis.fetch = async (url, options) => {
 		top.requestURLs.push(decodeURIComponent(url));

@@ -47,6 +47,17 @@ func silenceConnections(t *testing.T, serverPorts []string) {
 
 //ci:extended the freeze has a time limit
 func TestPageOutlastsSilentChangesOfAddress(t *testing.T) {
+	// The last change finds a socket only if Chromium has replaced the dead ones.
+	changeAddresses(t, 5, 5, 25, 12, 8)
+}
+
+//ci:extended the freeze has a time limit
+func TestPageOutlastsMoreChangesOfAddressThanItHasDirectSockets(t *testing.T) {
+	changeAddresses(t, 4, 4, 4, 4, 12)
+}
+
+// changeAddresses silences the page's connections, and waits for each of intervalSeconds after that.
+func changeAddresses(t *testing.T, intervalSeconds ...time.Duration) {
 	t.Parallel()
 	page := startIsolatedBrowser(t)
 	if page == nil {
@@ -56,8 +67,7 @@ func TestPageOutlastsSilentChangesOfAddress(t *testing.T) {
 	harness.WaitForLivePicture(t, page)
 	time.Sleep(5 * time.Second)
 	require.NoError(t, page.Evaluate(t.Context(), freezeScript, nil))
-	// The last change finds a socket only if Chromium has replaced the dead ones.
-	for _, seconds := range []time.Duration{5, 5, 25, 12, 8} {
+	for _, seconds := range intervalSeconds {
 		silenceConnections(t, ports)
 		time.Sleep(seconds * time.Second)
 	}

@@ -1,18 +1,22 @@
 // A browser keeps one HTTP/2 socket per server and network partition, which a page cannot close. After a silent change of
-// address, or in TCP's backoff, every request would wait on it. Chromium gives a credentialless frame a second partition.
+// address, or in TCP's backoff, every request would wait on it. Chromium gives credentialless and sandboxed frames three more.
 // journal/browser-sockets.md has the options.
+
+import { createFrameFetch, type Fetch, fetchInPage } from "./frame-fetch.js";
 
 /** A cached answer would pass for a fast link. */
 export const requestOptions: RequestInit = { cache: "no-store", referrerPolicy: "no-referrer" };
 
-export type Fetch = (url: string, options: RequestInit) => Promise<Response>;
+export type { Fetch };
 
-/** The number of sockets to one server that the page can have. */
+/** The number of sockets to one server that the page uses while one of them works. */
 export const partitionCount = "credentialless" in globalThis ? 2 : 1;
 /** A socket that has left a request unanswered for this time may be dead. An edge answers within 600 ms. */
 const silenceMs = 600;
 /** Chromium checks a socket with a ping, and replaces it, only at a request that follows 10 s of silence. */
 const pingDelayMs = 10500;
+/** A dead socket has been replaced by then. */
+const replacementMs = 2 * pingDelayMs;
 
 /** One of the core's connections. */
 export interface Socket {
@@ -24,7 +28,10 @@ export interface Socket {
 }
 
 interface SocketState {
+  fetch: Fetch;
   userCount: number;
+  /** When its first user took it. */
+  takeTime: number;
   /** When bytes last arrived. */
   receiptTime: number;
   /** When a user last left for silence, or 0 if there has been an answer since. */
@@ -44,27 +51,31 @@ function causePing(channelURL: string, sendRequest: Fetch): void {
 export class SocketPool {
   /** By server and partition. */
   #states = new Map<string, SocketState[]>();
-  #frameFetch?: Promise<Fetch>;
-  #frameWindow?: Window;
+  /** By partition. */
+  #fetches;
   #signal;
 
-  /** signal removes the frame. */
+  /** signal removes the frames. */
   constructor(signal: AbortSignal) {
     this.#signal = signal;
+    this.#fetches = [fetchInPage, createFrameFetch(signal, true, false), createFrameFetch(signal, false, true), createFrameFetch(signal, true, true)];
   }
 
   /** Returns the socket to server that has the fewest users, and then the one that was silent longest ago. */
   takeSocket(server: string): Socket {
     // The frame would omit the cookies that a proxy at the page's origin may require.
-    const length = server === location.origin ? 1 : partitionCount;
-    const states: SocketState[] = this.#states.get(server) ?? Array.from({ length }, () => ({ userCount: 0, receiptTime: -Infinity, silenceTime: 0 }));
+    const fetches = server === location.origin || partitionCount === 1 ? [fetchInPage] : this.#fetches;
+    const states: SocketState[] = this.#states.get(server) ?? fetches.map((fetch) => ({ fetch, userCount: 0, takeTime: 0, receiptTime: -Infinity, silenceTime: 0 }));
     this.#states.set(server, states);
-    const [state] = [...states].sort((a, b) => a.userCount - b.userCount || a.silenceTime - b.silenceTime);
-    const fetchInPartition: Fetch = state === states[0] ? (url, options) => fetch(url, options) : this.#fetchInFrame;
     const takeTime = performance.now();
-    state.userCount++;
+    for (const state of states) if (takeTime > state.silenceTime + replacementMs) state.silenceTime = 0;
+    // A sandboxed frame costs a process, and a copy of each response.
+    const directStates = states.slice(0, partitionCount);
+    const isSilent = (state: SocketState) => state.silenceTime || (state.userCount && takeTime > Math.max(state.takeTime, state.receiptTime) + silenceMs);
+    const [state] = (directStates.every(isSilent) ? [...states] : directStates).sort((a, b) => a.userCount - b.userCount || a.silenceTime - b.silenceTime);
+    if (!state.userCount++) state.takeTime = takeTime;
     return {
-      fetch: fetchInPartition,
+      fetch: state.fetch,
       recordReceipt: () => ([state.receiptTime, state.silenceTime] = [performance.now(), 0]),
       release: (openURL) => {
         const [now, pingTime] = [performance.now(), state.receiptTime + pingDelayMs];
@@ -74,31 +85,8 @@ export class SocketPool {
         // A request after pingTime has caused the ping itself. One more could follow the replacement, and open an idle socket.
         if (takeTime > pingTime) return;
         clearTimeout(state.pingTimer);
-        state.pingTimer = setTimeout(() => state.silenceTime && !this.#signal.aborted && causePing(openURL, fetchInPartition), pingTime - now);
+        state.pingTimer = setTimeout(() => state.silenceTime && !this.#signal.aborted && causePing(openURL, state.fetch), pingTime - now);
       },
     };
-  }
-
-  #fetchInFrame: Fetch = async (url, options) => {
-    if (options.credentials === "include") return fetch(url, options); // The frame has none of the page's cookies.
-    // The embedder may have removed the frame, and then its fetch fails.
-    if (!this.#frameFetch || this.#frameWindow?.closed) this.#frameFetch = this.#openFrame();
-    return (await this.#frameFetch)(url, options);
-  };
-
-  /** The page's own partition takes the frame's place under a policy that forbids it. */
-  async #openFrame(): Promise<Fetch> {
-    try {
-      // The initial document of a frame, without srcdoc, is still in the page's partition.
-      const frame = Object.assign(document.createElement("iframe"), { credentialless: true, srcdoc: "" });
-      frame.style.display = "none";
-      this.#signal.addEventListener("abort", () => frame.remove());
-      const loading = new Promise((resolve) => document.documentElement.append(Object.assign(frame, { onload: resolve })));
-      const frameWindow = (this.#frameWindow = frame.contentWindow!);
-      await loading;
-      return frameWindow.fetch.bind(frameWindow);
-    } catch {
-      return (url, options) => fetch(url, options);
-    }
   }
 }

@@ -1,0 +1,1 @@
+onmessage=async({source:a,data:n,ports:[s]})=>{if(a!==parent||!s)return;let t=new AbortController;s.onmessage=()=>t.abort();try{let{body:e,status:l,headers:o,url:r}=await fetch(n[0],{...n[1],signal:t.signal});s.postMessage([e,{status:l,headers:[...o]},r],e?[e]:[])}catch{s.postMessage(null)}s.close()};parent.postMessage(null,"*");
