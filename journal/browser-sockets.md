@@ -56,6 +56,10 @@ never played again. It now opens another frame. The frame also has no cookies, s
 
 ## Limits
 
-Four changes within 20 s use up all four sockets: 4 s apart, they froze the page for 6.0 s. Firefox and Safari have no `credentialless` frames, and keep one socket per edge.
+Four changes within 20 s used up the four sockets of two edges: 4 s apart, they froze the page for 6.0 s. The pool therefore has the two sandboxed frames too, and takes them only
+while both direct sockets of an edge are silent. Five changes 4 s apart then froze it for 85 ms, in one run. Such a frame passes each response through a message port, and needs an
+inline script, whose hash the watch page's policy lists. Under a policy that forbids it, the page's own socket takes its place after 1 s.
 
-**Test.** `TestPageOutlastsSilentChangesOfAddress` and `TestEmbeddedPlayerOutlastsTheLossOfItsFrame` in `e2e/watch`, and `web/test/socket-pool.test.ts`.
+Firefox and Safari have no `credentialless` frames, and keep one socket per edge.
+
+**Test.** `TestPageOutlastsSilentChangesOfAddress`, `TestPageOutlastsMoreChangesOfAddressThanItHasDirectSockets` and `TestEmbeddedPlayerOutlastsTheLossOfItsFrame` in `e2e/watch`, and `web/test/socket-pool.test.ts`.

@@ -74,3 +74,32 @@ rate, or above it near capacity, so the bottleneck's queue stayed full for 5 to 
 | **0.92, until the probe reaches the rate** (chosen) | 556 | 47 |
 
 At 0.9 the simulation of a cut in bandwidth delivered under 99% of the media.
+
+## No window on a shared interface
+
+The larger window still left 200 viewers 79% of deal reach beside eight Reno transfers, against 99.8% without one. The edge took its own small share for the link's rate, paced at it,
+and refused a quarter of them. A window cannot shorten a queue that others keep, so it is now **off while a queue stands through a drain**, and the rate that it measured is forgotten.
+
+The difficulty is the false verdict, which turns the window off in the edge's own overload and then sustains itself. These runs have no other traffic, and 25, 450 and then 1,050 viewers.
+
+| Version | Late answers |
+|---|---|
+| Off until a wait is short; every loop writes one piece during a drain | 1,083 with 8 workers: their pieces are a standing queue |
+| Only one loop writes during a drain | 463, 15, 847: the drain ended early, because its length followed the falling wait |
+| A drain of 100 ms, and the verdict expires after 4 s unless another drain renews it | 0, 0 with 8 workers. With 12 and a queue of 200 ms: 298, 264, 386, 0 |
+| **A drain of up to 200 ms** (chosen) | 0, 0, 0 in that case, as before this change |
+
+Deal reach of the 200 viewers is now 99.8 and 100% beside 8 Reno transfers, 98.1 and 100% beside 16 with BBR, and 99.8 and 100% beside 8 with CUBIC in a queue of 200 ms. The transfers keep
+about half of the link. The cost is their losses: the viewers saw up to 2 late answers in 50,000.
+
+## Probes end before the losses
+
+Seven eighths of the late answers behind a remote bottleneck came from the probes, which paced 10% above the measured rate for 2.5 s until losses gave a new verdict. A probe now ends when two intervals
+of higher output deliver under 96% of it. Pacing after a verdict also stays under 98% of the measured rate, which is about 1.5% too high. Three simultaneous pairs of runs with a queue of 50 ms:
+
+| Late answers | Before | Now |
+|---|---|---|
+| Counted by the edge | 629, 333, 331 | 31, 32, 37 |
+| Seen by 300 viewers | 224, 115, 118 | 7, 14, 8 |
+
+**The goal of none is missed.** In the one run that was traced, most of the rest came with the first detection, which needs losses.

@@ -20,7 +20,7 @@ decides the test, and the bound falls fast on a machine on which the viewers sta
 |---|---|
 | After a pause, players played half of what was allowed. Almost **all** of them had refetched their segment on the lowest rung, and not only the paused edge's. A takeover or a paused relay makes a part 1.1 s late, which looked like a dead link. Their throughput estimate fell from 57 to 4 Mbit/s, and took over 6 s to return. The refetches hit the edges together with the reconnections. | A timely answer during a pause of the media proves the link. A part is not due before it, and up to 1.5 s of its lag counts as the server's. |
 | Ceilings were in force while the worker was 55 to 70% busy. Any set-up slowed the estimate in both directions, so it stayed frozen for 10 s after a failure. | It rises at once. Only a fall is slow. |
-| An estimate from a worker with spare time is low, and the ceilings stopped at 90% of it. | Held rungs may use 190% less the recent busy share, which settles at 95%. This replaces the rule for a worker that had never been 65% busy. |
+| An estimate from a worker with spare time is low, and the ceilings stopped at 90% of it. | Held rungs may use 0.9 of it over the recent busy share, which settles at 95%. This replaces the rule for a worker that had never been 65% busy. |
 | During a crowd's joins the estimate doubled. A viewer who joins gets many responses per write, and their time counts as set-up. | At most two responses count per write, and none in a set-up task. |
 | The crowd then stepped up to 1,300 kbit/s on a worker that had no spare time, and held that. The playing viewers lost their rungs first, because theirs were the highest. | Steps up use only what set-up leaves, and a rung is held after 5 s. |
 

@@ -43,6 +43,8 @@ const (
 	// Most of a viewer's cost does not depend on its bitrate, so half as many viewers again would take all of the bitrate.
 	// The rungs that viewers hold may fill the worker up to maxProtectedUtilization, to keep protectedBitrateShare of the recent mean.
 	protectedBitrateShare, maxProtectedUtilization = 0.6, 0.95
+	// That limit falls by lagWeight times the share of time spent behind, unless new connections explain it.
+	lagWeight = 0.75
 
 	// A viewer gets one playlist and one part per part duration. No connection counts for more than maxCostFactor
 	// times these rates, so that a flood of requests cannot pass for the cost of a viewer.
@@ -176,10 +178,10 @@ func (w *Worker) updateCapacity(setupShare, weight float64) {
 func (w *Worker) calculateTarget(viewers *demand, capacity, fixedWork float64) float64 {
 	// A viewer steps up only into time that is spare now, so a crowd does not while it connects.
 	stepUpLimit := processorThresholds.target - max(w.peakSetupShare-max(w.setupShare, setupReserve), 0)
-	// The capacity understates a worker by about its recent spare time, so a sudden load is limited as the worker gets busy.
+	// The less busy a worker has been, the more its capacity understates it. A sudden load is thus limited as the worker gets busy.
 	protectedLimit := processorThresholds.limits[PriorityNew]
 	if w.previous.IsSpareDurationKnown {
-		protectedLimit = max(protectedLimit, 2*maxProtectedUtilization-w.busyShare-w.overloadedShare/2)
+		protectedLimit = max(protectedLimit, maxProtectedUtilization*maxProtectedUtilization/max(w.busyShare, priorUtilization)-lagWeight*max(w.overloadedShare-w.setupShare, 0))
 	}
 	heldWork := fixedWork + viewers.minBitrate + viewers.heldBitrate
 	protectedWork := min(fixedWork+viewers.viewerCount*protectedBitrateShare*w.recentBitrate, protectedLimit*capacity)
@@ -201,7 +203,7 @@ func (w *Worker) publishLoad(load *workerLoad) {
 	cacheWork, viewerCount := w.cacheUsage.workRate, load.demand.viewerCount
 	w.recentBitrate = max(w.recentBitrate*heldDecay, load.demand.playedBitrate/(viewerCount+1))
 	// Caches and new connections come out of what the viewers share.
-	otherWork := cacheWork + min(max(w.setupShare-setupReserve, 0), maxSetupBudget)*capacity
+	otherWork := cacheWork + min(max(min(w.setupShare, w.peakSetupShare)-setupReserve, 0), maxSetupBudget)*capacity
 	allocate := func(target float64) allocation {
 		return load.demand.allocate(max(target-otherWork, 0), max(capacity-otherWork, 0), responseWork*responseRate)
 	}
