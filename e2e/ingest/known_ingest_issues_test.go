@@ -3,7 +3,6 @@
 package ingest
 
 import (
-	"errors"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -26,19 +25,19 @@ func publishRecording(t *testing.T, options, protocol string, isPassThrough bool
 	return current, harness.StartFFmpeg(t, "-re -i "+path+" -map 0 -c copy -max_interleave_delta 100000"+current.FormatOutput(protocol, "ingest-1"))
 }
 
-func TestKnownIssuePauseOfTheWholeClusterDisconnectsHosts(t *testing.T) {
+//ci:extended each probe must connect within its round
+func TestPauseOfTheWholeClusterDisconnectsNoHost(t *testing.T) {
 	t.Parallel()
 	current, host := publishRecording(t, ":duration=60 -c:v libx264 -bf 0 -g 30", "rtmp", true)
 	current.WaitForParts(t, 1)
-	for _, node := range slices.Concat(current.Cluster.ListNodes(topology.RoleControl), current.Cluster.ListNodes(topology.RoleOrigin)) {
-		require.NoError(t, node.Signal(syscall.SIGSTOP))
-		defer func() { _ = node.Signal(syscall.SIGCONT) }()
+	signalNodes := func(signal syscall.Signal) {
+		for _, node := range slices.Concat(current.Cluster.ListNodes(topology.RoleControl), current.Cluster.ListNodes(topology.RoleOrigin)) {
+			require.NoError(t, node.Signal(signal))
+		}
 	}
-	var violation error
-	select {
-	case <-host.Exited:
-		violation = errors.New("the host was disconnected")
-	case <-time.After(8 * time.Second):
-	}
-	harness.ExpectKnownIssue(t, "HANG-18", violation)
+	signalNodes(syscall.SIGSTOP)
+	time.Sleep(8 * time.Second)
+	signalNodes(syscall.SIGCONT)
+	require.False(t, current.WaitForParts(t, 40)[39].IsGap)
+	require.False(t, host.HasExited())
 }

@@ -22,11 +22,13 @@ func addBackupHealth(health admin.Health, tree []admin.TreeNode, writer *status.
 
 func diagnoseBackup(tree []admin.TreeNode, writer *status.Writer) (state admin.BackupState, reason string) {
 	waitingIndex := slices.IndexFunc(tree, func(node admin.TreeNode) bool { return node.StandbyIngest != nil })
+	isOnAir := writer != nil && writer.Session.IsBackup && writer.Session.EndCause == ""
 	switch {
-	case writer != nil && writer.Session.IsBackup && writer.Standby != nil && writer.Standby.IsReady:
+	case isOnAir && writer.Standby != nil && writer.Standby.IsReady:
 		return admin.BackupOnAirWithStandby, fmt.Sprintf("the backup stream is on the air, and the primary stands by on %s", writer.Standby.NodeName)
-	case writer != nil && writer.Session.IsBackup:
+	case isOnAir:
 		return admin.BackupOnAir, "the backup stream is on the air, and no other stream is ready"
+	case writer != nil && writer.Session.IsBackup: // Both have left, or the primary is about to take over.
 	case writer != nil && writer.Standby != nil && writer.Standby.IsReady:
 		return admin.BackupReady, fmt.Sprintf("a backup stream is ready on %s", writer.Standby.NodeName)
 	case writer != nil && writer.Standby != nil:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/origin/native"
 	"vaselka/internal/transport/wait"
+	"vaselka/internal/transport/wire"
 )
 
 const (
@@ -23,8 +25,8 @@ const (
 	// the node is isolated after isolatedRoundCount. Counting rounds keeps a pause of this process from counting.
 	suspectRoundCount  = 5
 	isolatedRoundCount = 6
-	// If etcd is silent, refused connections confirm an outage for maxRefusedRoundCount rounds: a cluster that restarts
-	// refuses them, but so may a firewall.
+	// If etcd is silent, answers of the origins' kernels confirm an outage for maxRefusedRoundCount rounds: a cluster that restarts
+	// refuses connections, and one that is paused accepts them, but so may a firewall or a proxy.
 	maxRefusedRoundCount = 60
 	// Once etcd has confirmed an outage, an election must not end it. etcd may then be silent for electionRoundCount rounds, and
 	// origins may seem to run for recoveryRoundCount, because an election renews every lease.
@@ -36,6 +38,8 @@ const (
 
 var errIsolated = native.NewRefusal(native.ReasonUnavailable, "the ingest node is cut off from the cluster")
 
+var errNoHandshake = errors.New("the origin's machine has accepted a connection, and the origin has not answered it")
+
 // isolationMonitor tells a node that is cut off from the origins, whose hosts must move, from an outage of all origins,
 // in which a disconnection would only end the shows of encoders that do not reconnect. See journal/ingest-isolation.md.
 type isolationMonitor struct {
@@ -44,7 +48,8 @@ type isolationMonitor struct {
 	// isOriginRunning returns an error if etcd does not answer.
 	isOriginRunning func(context.Context, topology.Node) (bool, error)
 
-	// hasContact reports an acknowledgement, or answers from two zones. isRefused reports that the newest probe was refused.
+	// hasContact reports an acknowledgement, or answers from two zones. isRefused reports that the newest probe was refused, or
+	// has been accepted without a handshake.
 	hasContact, isRefused, isIsolated atomic.Bool
 	// answeredZone is nil, or the zone that has answered a probe since the last contact. It may be cut off together with this node.
 	answeredZone atomic.Pointer[string]
@@ -56,7 +61,23 @@ type isolationMonitor struct {
 func (s *Server) MonitorIsolation(ctx context.Context, isOriginRunning func(context.Context, topology.Node) (bool, error)) {
 	s.isolation.listOrigins = func() []topology.Node { return s.listOrigins("") }
 	s.isolation.dialOrigin = func(ctx context.Context, origin topology.Node) error {
-		return native.ProbeOrigin(ctx, origin.PeerAddress, s.PeerDialer)
+		dialer, dialSocket := s.PeerDialer, s.PeerDialer.DialSocket
+		if dialSocket == nil {
+			dialSocket = wire.DialTCP
+		}
+		isAccepted := false
+		dialer.DialSocket = func(ctx context.Context, address string) (net.Conn, error) {
+			socket, err := dialSocket(ctx, address)
+			if isAccepted = err == nil; isAccepted {
+				s.isolation.isRefused.Store(true) // The probe's end would be too late.
+			}
+			return socket, err
+		}
+		err := native.ProbeOrigin(ctx, origin.PeerAddress, dialer)
+		if isAccepted && errors.Is(err, context.DeadlineExceeded) {
+			return errNoHandshake
+		}
+		return err
 	}
 	s.isolation.isOriginRunning = isOriginRunning
 	s.isolation.run(ctx, func(isIsolated bool) {
@@ -130,7 +151,7 @@ func (m *isolationMonitor) probeOrigin(ctx context.Context, origin topology.Node
 			m.hasContact.Store(true)
 		}
 	}
-	m.isRefused.Store(errors.Is(err, syscall.ECONNREFUSED))
+	m.isRefused.Store(errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, errNoHandshake))
 }
 
 func (m *isolationMonitor) isAnyOriginRunning(ctx context.Context, origins []topology.Node) (bool, error) {

@@ -8,8 +8,10 @@
 
 **Fix.** Once etcd has confirmed an outage, contrary evidence must last about 10 s.
 
-**Still open.** If etcd and all origins fall silent together, the node receives exactly what it would in a partition, where it must release its hosts
-within 5 s. No local rule can do both: `TestKnownIssuePauseOfTheWholeClusterDisconnectsHosts`.
+**A wrong conclusion.** A pause of etcd and all origins was taken to look exactly like a partition, in which the node must release its hosts within 5 s. But the kernel
+of a paused or hung process still accepts connections. That now counts as refused connections do, for 30 s: `TestPauseOfTheWholeClusterDisconnectsNoHost`.
+
+**Still open.** If those machines answer no packet at all, the two cases are the same from this node.
 
 **Cost.** A node that is cut off during such an outage releases its hosts about 7 s later.
 

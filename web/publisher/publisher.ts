@@ -30,7 +30,7 @@ const handoverTimeoutMs = 15_000;
 const firstCommitTimeoutMs = 4000;
 /** A node answers a request for an end within 5 s. The total is the default idle timeout, which ends the broadcast anyway. */
 const endTimeoutMs = { attempt: 7000, total: 180_000 };
-/** A region that is cut off, or a node that has failed an offer, is avoided for this long. */
+/** A region that is cut off, or a node that has refused an offer, is avoided for this long. */
 const avoidanceMs = { region: 30_000, endpoint: 5000 };
 /** Of the 3 s in which a deal must reach a viewer, the cluster and the player need half. */
 const maxDelaySeconds = 1.5;
@@ -51,7 +51,9 @@ export class Publisher extends EventTarget {
   #isUnconfirmed = false;
   /** The region of the newest session, or "". */
   #region = "";
-  /** The last time at which each region, or each endpoint, failed this host although it answered. */
+  /** The last time at which each region, or each endpoint, refused this host. */
+  #refusalTimes = new Map<string, number>();
+  /** The last time at which an attempt at each endpoint failed, which may have been the uplink's fault. */
   #failureTimes = new Map<string, number>();
   /** The last time at which the state was confirmed as live. */
   #liveTime = -Infinity;
@@ -220,7 +222,7 @@ export class Publisher extends EventTarget {
     const refusal = session?.report?.refusal ? new Refusal(session.report.refusal) : undefined;
     if (refusal && this.#isFinal(refusal)) throw refusal;
     this.#error ??= refusal;
-    if (refusal?.reason === "isolated") this.#failureTimes.set(this.#region, performance.now());
+    if (refusal?.reason === "isolated") this.#refusalTimes.set(this.#region, performance.now());
     if (refusal?.reason === "timed_out") this.#continuation = {};
     const broadcastID = session?.report?.broadcast_id;
     if (broadcastID) [this.#continuation, this.#isResuming] = [{ broadcast_id: broadcastID }, false];
@@ -240,8 +242,13 @@ export class Publisher extends EventTarget {
     const roundCount = failureCount / Math.max(this.#directory.whip_urls.length, 1);
     if (roundCount > 0 && Number.isInteger(roundCount)) await sleep(reportIntervalMs * (0.5 + Math.random()));
     if (this.#directory.whip_urls.length === 0) await this.#updateDirectory();
-    const endpointURL = this.#directory.regions ? await this.#findEndpointInAnyRegion() : undefined;
-    if (await this.#checkSession(signal)) return;
+    let endpointURL: string | undefined;
+    let isSearching = Boolean(this.#directory.regions);
+    const search = isSearching && this.#findEndpointInAnyRegion().then((url) => { [endpointURL, isSearching] = [url, false]; });
+    do {
+      if (isSearching) await Promise.race([search, sleep(checkIntervalMs)]);
+      if (await this.#checkSession(signal)) return;
+    } while (isSearching);
 
     const successor = this.#successor = new Session(endpointURL ?? this.#selectEndpoint(failureCount, this.#session), this.#streamKey);
     const attempt = new AbortController();
@@ -262,6 +269,7 @@ export class Publisher extends EventTarget {
       this.#region = this.#listEndpoints().find(({ url }) => url === successor.endpointURL)?.region ?? "";
     } catch (error) {
       this.#failureTimes.set(successor.endpointURL, performance.now());
+      if (error instanceof Refusal) this.#refusalTimes.set(successor.endpointURL, performance.now());
       throw error;
     } finally {
       attempt.abort();
@@ -287,18 +295,18 @@ export class Publisher extends EventTarget {
     return endpoints[failureCount % endpoints.length].url;
   }
 
-  /** Stays in the region of the last session while any of its nodes accepts hosts. Returns undefined if no node is left to ask. */
+  /** Stays in the region of the last session while any of its nodes accepts hosts. It never rejects, and returns undefined if no node is left. */
   async #findEndpointInAnyRegion(): Promise<string | undefined> {
-    const isAvoided = (name: string, durationMs: number) => performance.now() - (this.#failureTimes.get(name) ?? -Infinity) < durationMs;
+    const isAvoided = (name: string, durationMs: number) => performance.now() - (this.#refusalTimes.get(name) ?? -Infinity) < durationMs;
     const endpoints = this.#listEndpoints(this.#session)
       .filter(({ url, region }) => !isAvoided(url, avoidanceMs.endpoint) && !isAvoided(region, avoidanceMs.region));
+    const getFailureTime = (url: string) => this.#failureTimes.get(url) ?? 0;
     if (endpoints.length === 0) return;
     const homeRegion = this.#region || endpoints[0].region;
-    const listURLs = (name: string) => endpoints.filter(({ region }) => region === name).map(({ url }) => url);
+    const listURLs = (name: string) => endpoints.filter(({ region }) => region === name).map(({ url }) => url)
+      .sort((first, second) => getFailureTime(first) - getFailureTime(second));
     const otherRegions = [...new Set(endpoints.map(({ region }) => region))].filter((region) => region !== homeRegion);
-    return findEndpoint(listURLs(homeRegion), otherRegions.map(listURLs)).catch(() => {
-      throw new Error("no ingest node answers");
-    });
+    return findEndpoint(listURLs(homeRegion), otherRegions.map(listURLs)).catch(() => listURLs(homeRegion).at(0));
   }
 
   async #updateDirectory(): Promise<void> {
