@@ -3,6 +3,7 @@
 package sessions
 
 import (
+	"net"
 	"strings"
 	"syscall"
 	"testing"
@@ -37,6 +38,18 @@ func formatRTMPOutput(cluster *launcher.Cluster, nodeName string, channel harnes
 	return " -f flv rtmp://" + cluster.FindNode(nodeName).IngestAddress + "/shop/" + channel.StreamKey
 }
 
+// dropPacketsToOrigins makes paused origins look as they do beyond a partition. Their kernel would otherwise accept connections.
+func dropPacketsToOrigins(t *testing.T, cluster *launcher.Cluster) (heal func()) {
+	commands := "add table ip partition; add chain ip partition input { type filter hook input priority 0; }"
+	for _, origin := range cluster.ListNodes(topology.RoleOrigin) {
+		_, port, err := net.SplitHostPort(origin.Address("peer"))
+		require.NoError(t, err)
+		commands += "; add rule ip partition input tcp dport " + port + " drop"
+	}
+	harness.RunProgram(t, "nft", commands)
+	return func() { harness.RunProgram(t, "nft", "delete table ip partition") }
+}
+
 func signalRole(t *testing.T, cluster *launcher.Cluster, role topology.Role, signal syscall.Signal) {
 	for _, node := range cluster.ListNodes(role) {
 		require.NoError(t, node.Signal(signal))
@@ -66,7 +79,9 @@ func TestPausedControlNodeKnowsThatAReturnedHostHasLeft(t *testing.T) {
 }
 
 func TestRestartedControlNodesKnowOfAnIsolationThatHasEnded(t *testing.T) {
-	t.Parallel()
+	if harness.SkipUnlessRoot(t); !harness.EnterNetworkNamespace(t) {
+		return
+	}
 	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes(withoutTranscoding))
 	channel := harness.CreateIngestChannel(t, cluster, "shop")
 	host := harness.StartFFmpeg(t, harness.SmallHostArguments+formatRTMPOutput(cluster, "ingest-1", channel))
@@ -74,7 +89,9 @@ func TestRestartedControlNodesKnowOfAnIsolationThatHasEnded(t *testing.T) {
 
 	signalRole(t, cluster, topology.RoleOrigin, syscall.SIGSTOP)
 	signalRole(t, cluster, topology.RoleControl, syscall.SIGSTOP)
+	heal := dropPacketsToOrigins(t, cluster)
 	harness.WaitUntil(t, "the release of the host", host.HasExited)
+	heal()
 	for _, control := range cluster.ListNodes(topology.RoleControl) {
 		control.Kill()
 	}

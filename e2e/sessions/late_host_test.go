@@ -65,7 +65,9 @@ func TestSlowHostIsPublishedLateWithTrueDates(t *testing.T) {
 }
 
 func TestIngestNodeReleasesHostsOnlyIfItIsCutOff(t *testing.T) {
-	t.Parallel()
+	if harness.SkipUnlessRoot(t); !harness.EnterNetworkNamespace(t) {
+		return
+	}
 	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes(nil))
 	signalRole := func(role topology.Role, signal syscall.Signal) {
 		for _, node := range cluster.ListNodes(role) {
@@ -91,7 +93,9 @@ func TestIngestNodeReleasesHostsOnlyIfItIsCutOff(t *testing.T) {
 	signalRole(topology.RoleOrigin, syscall.SIGSTOP)
 	require.Never(t, func() bool { return host.HasExited() || !isHealthy() }, 6*time.Second, 100*time.Millisecond)
 	signalRole(topology.RoleControl, syscall.SIGSTOP)
+	heal := dropPacketsToOrigins(t, cluster)
 	harness.WaitUntil(t, "the release of the host", func() bool { return host.HasExited() && !isHealthy() })
+	heal()
 	signalRole(topology.RoleControl, syscall.SIGCONT)
 	signalRole(topology.RoleOrigin, syscall.SIGCONT)
 	harness.WaitUntil(t, "a healthy ingest node", isHealthy)

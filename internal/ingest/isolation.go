@@ -38,8 +38,6 @@ const (
 
 var errIsolated = native.NewRefusal(native.ReasonUnavailable, "the ingest node is cut off from the cluster")
 
-var errNoHandshake = errors.New("the origin's machine has accepted a connection, and the origin has not answered it")
-
 // isolationMonitor tells a node that is cut off from the origins, whose hosts must move, from an outage of all origins,
 // in which a disconnection would only end the shows of encoders that do not reconnect. See journal/ingest-isolation.md.
 type isolationMonitor struct {
@@ -48,9 +46,10 @@ type isolationMonitor struct {
 	// isOriginRunning returns an error if etcd does not answer.
 	isOriginRunning func(context.Context, topology.Node) (bool, error)
 
-	// hasContact reports an acknowledgement, or answers from two zones. isRefused reports that the newest probe was refused, or
-	// has been accepted without a handshake.
+	// hasContact reports an acknowledgement, or answers from two zones. isRefused reports that the newest probe was refused.
 	hasContact, isRefused, isIsolated atomic.Bool
+	// pendingHandshakeCount counts the probes whose connection an origin's kernel has accepted, and the origin has not answered.
+	pendingHandshakeCount atomic.Int64
 	// answeredZone is nil, or the zone that has answered a probe since the last contact. It may be cut off together with this node.
 	answeredZone atomic.Pointer[string]
 	// regionCutOffTime is nil, or when the origins last said that their region is cut off. An answer of etcd resets it.
@@ -65,19 +64,14 @@ func (s *Server) MonitorIsolation(ctx context.Context, isOriginRunning func(cont
 		if dialSocket == nil {
 			dialSocket = wire.DialTCP
 		}
-		isAccepted := false
-		dialer.DialSocket = func(ctx context.Context, address string) (net.Conn, error) {
-			socket, err := dialSocket(ctx, address)
-			if isAccepted = err == nil; isAccepted {
-				s.isolation.isRefused.Store(true) // The probe's end would be too late.
-			}
-			return socket, err
+		socket, err := dialSocket(ctx, origin.PeerAddress)
+		if err != nil {
+			return err
 		}
-		err := native.ProbeOrigin(ctx, origin.PeerAddress, dialer)
-		if isAccepted && errors.Is(err, context.DeadlineExceeded) {
-			return errNoHandshake
-		}
-		return err
+		s.isolation.pendingHandshakeCount.Add(1)
+		defer s.isolation.pendingHandshakeCount.Add(-1)
+		dialer.DialSocket = func(context.Context, string) (net.Conn, error) { return socket, nil }
+		return native.ProbeOrigin(ctx, origin.PeerAddress, dialer)
 	}
 	s.isolation.isOriginRunning = isOriginRunning
 	s.isolation.run(ctx, func(isIsolated bool) {
@@ -132,7 +126,7 @@ func (m *isolationMonitor) run(ctx context.Context, onChange func(isIsolated boo
 		switch isRunning, err := m.isAnyOriginRunning(ctx, origins); {
 		case err == nil && (!isRunning || answeredZone != nil):
 			silentRoundCount, isOutageConfirmed = 0, !isRunning && answeredZone == nil
-		case err != nil && m.isRefused.Load():
+		case err != nil && (m.isRefused.Load() || m.pendingHandshakeCount.Load() > 0):
 			roundLimit = maxRefusedRoundCount
 		case err != nil && isOutageConfirmed:
 			roundLimit = electionRoundCount
@@ -151,7 +145,7 @@ func (m *isolationMonitor) probeOrigin(ctx context.Context, origin topology.Node
 			m.hasContact.Store(true)
 		}
 	}
-	m.isRefused.Store(errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, errNoHandshake))
+	m.isRefused.Store(errors.Is(err, syscall.ECONNREFUSED))
 }
 
 func (m *isolationMonitor) isAnyOriginRunning(ctx context.Context, origins []topology.Node) (bool, error) {
