@@ -8,6 +8,8 @@ const (
 	// backup subscribed to all rungs of the channel.
 	migrationInterval        = 2 * time.Second
 	maxMigrationAttemptCount = 3
+	// regionReturnInterval separates the later attempts of a player on a remote edge, whose region needs that capacity for the next failure.
+	regionReturnInterval = 30 * time.Second
 	// An edge is slow while its mean server delay exceeds maxMeanServerDelay.
 	maxMeanServerDelay = 120 * time.Millisecond
 	// minLeadTime is how much earlier than a slow edge another must be, besides one round trip.
@@ -97,8 +99,13 @@ func (s *session) finishMigration(now time.Duration, slot *connection, order int
 	return false
 }
 
-// abandonMigration schedules no further attempt, and prefers the current edge.
+// abandonMigration schedules no further attempt, and prefers the current edge, unless that is the remote one.
 func (s *session) abandonMigration() {
+	if s.failover.firstEdgeIndex >= nearEdgeCount && s.migration.preferredIndex != routerIndex {
+		s.migration.preferredIndex %= nearEdgeCount
+		s.migration.startTime, s.migration.needsLead = s.now+s.addJitter(regionReturnInterval), false
+		return
+	}
 	s.migration.preferredIndex, s.migration.startTime = s.failover.firstEdgeIndex, 0
 }
 
@@ -123,7 +130,7 @@ func (s *session) maintainMigration(now time.Duration) {
 	default:
 		s.connect(now, s.migration.preferredIndex)
 		s.migration.connection = s.lastConnectionID
-		s.migration.attemptCount++
+		s.migration.attemptCount = min(s.migration.attemptCount+1, maxMigrationAttemptCount)
 		if s.failover.firstEdgeIndex >= nearEdgeCount && s.migration.preferredIndex != routerIndex {
 			s.migration.preferredIndex = (s.migration.preferredIndex + 1) % nearEdgeCount // Either edge is nearer than the current one.
 		}

@@ -87,3 +87,21 @@ func TestPlayerLeavesAShedRungAndKeepsItsEdge(t *testing.T) {
 		assert.Zero(t, s.connectCount, "seed %d", seed)
 	}
 }
+
+func TestPlayerReturnsToItsRegionAfterALongFailure(t *testing.T) {
+	for _, fault := range []serverFault{faultKilled, faultSilent, faultCutOff} {
+		for seed := range uint64(2) {
+			s := startRegionalSession(t, seed, seed == 1, 170*time.Millisecond)
+			for _, server := range []string{primary, backup, router} {
+				s.setFault(server, fault)
+			}
+			s.runFor(20 * time.Second)
+			s.connectCount = 0
+			s.requireReach(2*time.Minute, 0)
+			require.LessOrEqual(t, s.connectCount, 6, "fault %d seed %d", fault, seed)
+			s.clearFaults()
+			s.requireReach(40*time.Second, 0)
+			require.NotEqual(t, remote, s.getStatus().Server, "fault %d seed %d", fault, seed)
+		}
+	}
+}

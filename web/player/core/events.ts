@@ -48,7 +48,7 @@ export function recordReceipt(session: Session, now: Duration, connection: Conne
 export function recordDisconnection(session: Session, now: Duration, connection: Connection): void {
   if (!connection.isReached && session.failover.contactCount < routerAttemptPeriod) session.failover.contactCount++;
   else if (connection.isReached) restartBackoff(session, "reset");
-  if (connection.id === session.migration.connection) abandonMigration(session);
+  if (connection.id === session.migration.connection) abandonMigration(session, now);
   // An edge also closes a connection whose link has been down for long.
   const isAfterSilence = connection === session.active && now >= getSilenceDeadline(session);
   if (connection.edgeIndex === session.failover.firstEdgeIndex && !isAfterSilence) recordEdgeFailure(session);

@@ -5,9 +5,11 @@ import { RungSelector } from "./abr/selector.js";
 import { activateConnection, addJitter, closeConnection, findConnection, migrationInterval } from "./connection.js";
 import { endFailover, nearEdgeCount, openConnection, recordEdgeFailure, staleTimeout } from "./failover.js";
 import { type Connection, Migration, routerIndex, type Session } from "./state.js";
-import { type Duration, millisecond } from "./time.js";
+import { type Duration, millisecond, second } from "./time.js";
 
 const maxAttemptCount = 3;
+/** Separates the later attempts of a player on a remote edge, whose region needs that capacity for the next failure. */
+const regionReturnInterval = 30 * second;
 /** An edge is slow while its mean server delay exceeds this. */
 const maxMeanServerDelay = 120 * millisecond;
 /** How much earlier than a slow edge another must be, besides one round trip. */
@@ -63,8 +65,15 @@ export function finishMigration(session: Session, now: Duration, connection: Con
   return false;
 }
 
-/** Schedules no further attempt, and prefers the current edge. */
-export function abandonMigration({ migration, failover }: Session): void {
+/** Schedules no further attempt, and prefers the current edge, unless that is the remote one. */
+export function abandonMigration(session: Session, now: Duration): void {
+  const { migration, failover } = session;
+  if (failover.firstEdgeIndex >= nearEdgeCount && migration.preferredIndex !== routerIndex) {
+    migration.preferredIndex %= nearEdgeCount;
+    migration.startTime = now + addJitter(session, regionReturnInterval);
+    migration.needsLead = false;
+    return;
+  }
   migration.preferredIndex = failover.firstEdgeIndex;
   migration.startTime = 0;
 }
@@ -80,13 +89,13 @@ export function maintainMigration(session: Session, now: Duration): void {
   }
   if (!migration.startTime) return;
   if (now < migration.startTime) return session.wakeAt(migration.startTime);
-  if (migration.needsLead && !isEdgeSlow(session) && !session.pathway.isSlow) return abandonMigration(session);
+  if (migration.needsLead && !isEdgeSlow(session) && !session.pathway.isSlow) return abandonMigration(session, now);
   openConnection(session, now, migration.preferredIndex);
   migration.connection = session.player.lastConnectionID;
-  migration.attemptCount++;
+  migration.attemptCount = Math.min(migration.attemptCount + 1, maxAttemptCount);
   // Either edge is nearer than the current one.
   if (session.failover.firstEdgeIndex >= nearEdgeCount && migration.preferredIndex !== routerIndex) migration.preferredIndex = (migration.preferredIndex + 1) % nearEdgeCount;
   session.retryBudget.spend();
   migration.startTime = now + addJitter(session, migrationInterval * 2 ** migration.attemptCount);
-  if (migration.attemptCount === maxAttemptCount || migration.needsLead) abandonMigration(session);
+  if (migration.attemptCount === maxAttemptCount || migration.needsLead) abandonMigration(session, now);
 }
