@@ -39,3 +39,13 @@ number of a barrier's answer and the window's end before that barrier.
 In virtual time, archivers start 5 s to 10 minutes after a power loss, or an hour after the show's end: no segment is missing, and none is marked as missing in between.
 With the timeout raised to 7,000 s, those tests fail. While archivers report, also with a hanging store, the origin's spool gets no request.
 On a running cluster, all origins were killed and the archivers started 40 s after them; the replay had every listed segment, with the same bytes.
+
+With 10 channels of 10.2 Mbit/s on three shared cores and one disk, the archivers were paused and resumed in turn. Each figure covers 10 s and about 500 commits.
+
+| Origins | Mean commit time, ms | p99, as its bucket's bound, ms |
+|---|---|---|
+| Spool nothing | 1.88, 1.55, 1.61 | 5, 5, 5 |
+| Spool every channel | 1.60, 1.67, 1.62 | 5, 10, 5 |
+
+That cluster was then killed whole, and its archivers started 40 s after the rest. The origins had kept 941 MB, were empty 25 s later, and no recording missed a segment.
+A disk near its capacity was not measured: the spool adds a fourth write to a channel's three.

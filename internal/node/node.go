@@ -228,6 +228,10 @@ func (n *Node) addCache(cache etcdCache) {
 
 // runRegistered keeps the node in the directory until ctx ends and the node has drained.
 func (n *Node) runRegistered(ctx context.Context) {
+	// The etcd of an earlier release refuses the tables that are new, so the other caches would wait without a reason in the log.
+	if n.directory.WaitUntilLoaded(ctx) != nil || !n.waitForCompatibleCluster(ctx) {
+		return
+	}
 	for _, step := range n.loadSteps {
 		if step(ctx) != nil {
 			return
