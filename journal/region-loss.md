@@ -44,7 +44,7 @@ The targets are 1 s between parts for an origin, and 1.5 s for a zone. The figur
 | Two writes | 1.1 s | 1.2 s | 2.1 s | |
 | No intent; the state is first read from the nearest member, which a client keeps | 0.50 s | 0.92 s | 2.0 s | |
 | A lost write is repeated when the leader changes | | | 3.0 s | 4.1 s |
-| The nearest member campaigns first, also after a silence | | | 1.6 and 1.3 s | 1.6 s |
+| The nearest member campaigns first, also after a silence | | | 1.6, 1.3 and 1.1 s | 1.6 and 2.1 s |
 
 The third row ran beside a load of over one process per core. It was meant to include the fourth, but its heartbeats never arrived. The likely cause was the listener's read timeout, which delays the takeover of an HTTP connection;
 an ordinary streamed response works. It shows that the election, and not the client, dominates.
@@ -52,6 +52,7 @@ an ordinary streamed response works. It shows that the election, and not the cli
 - **No intent.** It showed that etcd was reachable, and ended etcd's renewals of the lease. An answer within 2 s now stands for the first, and only a takeover that must wait for the lease needs the second.
 - **The nearest member first.** It has the longest log, notices an exit first, and is nearest to the origins of the leader's zone. In the order of IDs, the farthest campaigned in two of three kills.
 - **What is left** with the leader in the central region: 0.15 s to notice, a vote of 250 ms, and 250 ms each for the new leader's first entry and for the write. A follower that lacks an entry adds another round trip.
+  A silence takes 0.53 s to notice at a majority, so that case misses its target. In the slowest, the second member campaigned too. Raft's own timeout can end at about the same time, and may have voided the first campaign.
 
 | Not built | Why |
 |---|---|

@@ -36,9 +36,8 @@ The targets are 1 s, and 1.5 s for a zone. They are missed. The choice of etcd's
 
 ## What remains
 
-- A takeover makes two writes, each of up to 420 ms. One write, a leader in the central region, or a register on the region's origins would each shorten it. None was tried.
+- A takeover made two writes, each of up to 420 ms, and nothing fenced a lost region. [region-loss.md](region-loss.md) changes both.
 - Forwarding an encoder between regions needs timeouts from the round trip. A native encoder needs tiers of addresses.
-- Arbiters are in the writer's region, so nothing fences a lost region, and a viewer's backup edge is in its primary's.
 - A valid later run lost 144 frames in a gap of 7.1 s when a zone with etcd's leader was killed. It kept no logs. After the change to the election, one such kill had one campaign, 2.0 s and no loss.
 - In the second run, one far edge twice did not answer a request for a listed 720p part within 2.5 s, 13 and 16 s after its listing. That run left no files. A run with too little CPU time for the link emulator
   had 24 such findings, mostly on rungs that its delays had slowed or shed, and a valid run had none. Two [unanswered fetches](far-edges.md#fetches-that-were-never-answered) could also cause it.

@@ -26,3 +26,6 @@ An independent test of the core found the same symptom in a cluster of two origi
 
 **Tests.** `TestListedSegmentsAreServedWithOneUsableDisk` and `TestWriterWithOnlyHistoryServesRecordsAndConfirmsNoPlaylist`.
 The first requests the third-newest segment, where its expected failure requested the newest. A survivor that has not learned of the newest part's commit has one copy, and cannot serve it until a second disk has space.
+
+**Why it remains.** The survivor would need a writer without a generation, which serves the records that it knows to be committed. Origins start a broadcast, with its packager and its idle timeout, for every writer, and children follow
+only the writer that etcd names. Both would need a second kind, for parts of a channel that has stopped and whose playlists get 503 anyway. It was not built.

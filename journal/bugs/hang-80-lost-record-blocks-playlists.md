@@ -14,3 +14,6 @@ The timeout stands in for a proof: the usual reason for a hole is a holder that 
 **Failed attempt.** The same timeout at each edge needs no new field. In `TestRandomFaults` it shortened playlists in 2 of the seeds, although nothing was lost.
 
 **Test.** `TestKnownIssueLostRecordBlocksThePlaylistsOfANewEdge` is expected to fail.
+
+**Why it remains.** A fix must make all edges shorten their playlists at one position, so the log must decide that a record is lost. It can prove that only when every holder has answered without it, and the usual holder is one that never answers.
+A new timeline on that proof would cover emptied disks alone, and cost every viewer a discontinuity. It was not built. The loss of a region does not show the bug, because its playlists start with the new timeline.

@@ -10,3 +10,6 @@
 without that write could leave two writers. Nothing else was tried.
 
 **Test.** The expected failure `PROMISE-178`, in which the surviving members get about 1% of the time.
+
+**One write instead of two.** [With regions](../region-loss.md#takeovers-through-a-distant-etcd), the takeover of a failed writer omits its intent, which halves these writes. In one region it keeps the intent, so that an unreachable etcd never
+leaves a channel sealed. Members that get 1% of a core cannot make the other write in time either, so the case remains.

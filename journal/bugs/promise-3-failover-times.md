@@ -24,3 +24,6 @@ the takeover must wait for longer than that, so a target of 3 s cannot hold too.
 a channel stopped for 2.3 s in a 4 s outage of etcd and one store, through which it must play.
 
 **Test.** `TestKnownIssueNewTimelineIsLateWithoutArbiters` is expected to fail.
+
+**With a lease for each process.** The [region lease](../region-loss.md) needs no long lease behind it, because its arbiters are processes that never forget a revocation. Within a region it would turn the 7.5 s without half of the arbiters into
+a wait for an operator, so the case remains.
