@@ -45,7 +45,7 @@ The first run's host was short of CPU time. The last two changes were measured o
 and in the webhooks. Half a part, 100 ms, is the floor of the median. A client that waits for each answer therefore reaches 5 updates a second at most: only a record commits a change.
 
 etcd's history grew by 38 kB a second per channel. With compaction every 5 minutes, 70 channels would have reached the limit of 75% of 2 GiB, by calculation. Control nodes now compact to 30 s
-from 40% of the quota.
+from 40% of the quota. With a quota of 128 MiB, 20 channels then ran for 220 s without a refusal, in which they write about 170 MB.
 
 ## What went wrong
 
