@@ -40,3 +40,32 @@ In `simulate`, that change leaves deal reach as it was (94.70 and 94.71%; 94.41 
 
 **Wrong guesses.** A limit that dropped to 90% as soon as the worker had been behind oscillated in the simulation, so it now falls gradually. Excusing the wait
 of a player that has just failed over made it start too high on a long round trip.
+
+## Results, and what remains
+
+These runs had all changes of the first table, with a limit for held rungs of 190% less the busy share. Each is one run on 16 cores, beside another on the other 16. The first column's seed is the one that had failed.
+
+| Test | Seed 1799540105 | 1799548024 | 1799555943 |
+|---|---|---|---|
+| `TestZoneLossAtPeak`: bitrate kept; points of deal reach lost | **39%**; 0.3 | 58%; 0.2 | 61%; 0.2 |
+| `TestZonePauseAtPeak` | **35%**; 1.0 | 52%; 1.2 | 56%; 1.2 |
+| `TestFlashCrowdLeavesPlayingViewersTheirBitrate` | **69%** | **76%** | **76%** |
+
+During the first column's zone tests the machine's cores waited 73 s for the host's, and 2 s in the others. No answer was late.
+
+| Other sizes | Result |
+|---|---|
+| Pause; 4,500 viewers, 3 channels | 66%; 1.2 points |
+| Pause; 6,500 viewers, 100 channels, so that the edges were 80 to 95% busy before it | **12%; 14 points**, and back within 5 s |
+| Pause; 9,000 viewers, 40 channels, two workers per edge | **34%; 23 points**, in a run that the load generator made invalid |
+| Crowd; 800 + 4,800 viewers, 60 channels | 89% |
+| Crowd; 1,285 + 7,714 viewers, 24 channels; 1,700 + 10,200 on two workers per edge | **27%; 68%**. Much of the crowd was still connecting after 6 s, for a cause that was not traced. |
+| The only router returns after 15 s; 5,000, 7,000 and 9,000 viewers on 60, 24 and 8 channels | Deal reach stays within 0.5, 0.3 and 0.3 points |
+| Requests per second of 200, 400 and 900 refused viewers on 1, 3 and 2 edges, over 40 s | At most 0.65, 0.75 and 0.66 |
+
+A crowd's held rungs are a tenth of the work, so an error of a tenth in the estimate took all of them. The limit therefore became 0.9 over the busy share, and the budget for new connections now ends with them.
+**That change has only slowed runs on a busy machine**: 90, 47, 37 and 69%, against 72, 69 and 54% before it.
+
+In the bad ones the players lowered their rungs themselves, because their media was over 1.1 s late. The likely cause is the scheduler. While a worker is behind, the crowd's small parts
+leave with due answers, at a weight of 35, and parts over 32 KiB wait in the burst, at 7. With a weight of 28 for the burst, two slowed runs kept 84 and 76%. It was not adopted: it also slows
+a lost zone's reconnections and the due answers, and that was not measured. **A wrong guess** was that playing viewers moved to another edge and lost their held rung there. No viewer of a high rung moved for slowness.
