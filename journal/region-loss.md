@@ -33,6 +33,7 @@ makes the other regions write each of their channels' states once, at the rate o
   Origins now refer only to writers of their own region.
 - A show moved twice within 20 s, and back to its first region. The third writer loaded the first timeline from its disks, and nothing of the second. Its archivers took the two for neighbours, left no room, and 18 s were
   missing from the recording without a gap. A writer that replaces a region now drops the timelines before the lost one.
+- 2.2 s after the leader's region was cut off, a writer elsewhere handed two channels over, which paused them for 0.5 s. Its last confirmation from etcd was probably 3 s old, while its members had newer ones. That limit is 5 s with regions.
 - A takeover held one of 16 slots for as long as its write to etcd took. With 60 channels at one origin, the last needed 3.5 s in the simulation. With regions, a slot now lasts 100 ms.
 
 ## Takeovers through a distant etcd

@@ -89,7 +89,7 @@ func (n *Node) assessDelays() {
 	}
 	n.updateCommonDelay()
 	// Suspensions, and not a handover of every channel, relieve a node that lacks CPU time.
-	if selectMedian(latestRoundTrips) > delayLimit && n.GetQueueDelay() == 0 || n.stateConfirmedAt != 0 && now-n.stateConfirmedAt >= ProgressTimeout+calculateAllowance(n.GetQueueDelay()) {
+	if selectMedian(latestRoundTrips) > delayLimit && n.GetQueueDelay() == 0 || n.stateConfirmedAt != 0 && now-n.stateConfirmedAt >= n.getIsolationTimeout()+calculateAllowance(n.GetQueueDelay()) {
 		n.isolation.record(now)
 	}
 }

@@ -72,6 +72,14 @@ func (n *Node) getSlotDuration() time.Duration {
 	return barrierTimeout
 }
 
+// getIsolationTimeout returns the age of etcd's last confirmation from which a node is a poor writer. With regions, it outlasts an election.
+func (n *Node) getIsolationTimeout() time.Duration {
+	if n.config.Self.Region != "" {
+		return 2 * ProgressTimeout
+	}
+	return ProgressTimeout
+}
+
 // regionHandover is a writer's request that another region takes over.
 type regionHandover struct {
 	successorName string

@@ -233,3 +233,16 @@ func TestWriterServesNothingFromBeforeATimelineThatItLacks(t *testing.T) {
 		}
 	})
 }
+
+// After an election between regions, origins get their first confirmations up to a second apart.
+func TestWriterKeepsItsChannelThroughALateConfirmation(t *testing.T) {
+	forEachRegionalWorld(t, 6, func(w *world) {
+		c, before := w.channels[2], w.channels[2].state
+		writer := []*host{w.findHost(before.WriterName())}
+		w.blockEtcd(writer, 2500*time.Millisecond)
+		w.runUntil(w.now + 6*time.Second)
+		w.require(c.state.Generation == before.Generation, "the channel was handed over")
+		w.blockEtcd(writer, time.Minute)
+		w.runUntilTrue(8*time.Second, "the handover by a writer without etcd", func() bool { return c.state.WriterName() != before.WriterName() })
+	})
+}
