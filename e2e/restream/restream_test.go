@@ -220,3 +220,22 @@ func TestRestreamedRungIsEncodedWithoutAViewer(t *testing.T) {
 	require.Greater(t, len(heights), 10*30)
 	require.Equal(t, []string{"240"}, slices.Compact(heights))
 }
+
+//ci:extended the SRT target must resume before its connection times out
+//ci:cores 3
+func TestPausedSRTTargetIsSlowAndRecovers(t *testing.T) {
+	if !harness.EnterNetworkNamespace(t) {
+		return
+	}
+	s := startShow(t, 1, "--transcode-cores=0")
+	listener := harness.StartFFmpeg(t, "-i srt://127.0.0.1:1901?mode=listener -c copy -f null -")
+	s.addOutput(t, "srt", "srt://127.0.0.1:1901")
+	s.startHost(t)
+	s.waitForState(t, "srt", status.OutputLive)
+	time.Sleep(3 * time.Second)
+	require.Equal(t, []string{admin.EventOutputLive}, s.listEvents("srt"))
+	require.NoError(t, listener.Command.Process.Signal(syscall.SIGSTOP))
+	s.waitForState(t, "srt", status.OutputSlow)
+	require.NoError(t, listener.Command.Process.Signal(syscall.SIGCONT))
+	require.Equal(t, 1, s.waitForState(t, "srt", status.OutputLive).ConnectionCount)
+}

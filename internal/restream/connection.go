@@ -19,6 +19,8 @@ const (
 // connection is an accepted publish. It is aborted, with whatever it has not sent, when the context of its creation ends.
 type connection interface {
 	writePacket(packet) error
+	// hasNewDrops reports whether the protocol has given up media since the previous call, because the target did not acknowledge it in time.
+	hasNewDrops() bool
 	// finish returns once the target has had the time to receive everything, or ctx has ended.
 	finish(ctx context.Context)
 }

@@ -161,11 +161,12 @@ func (o *output) sendRecords(ctx context.Context, conn connection, start media.P
 		if err != nil {
 			return err
 		}
+		isLate := conn.hasNewDrops() || next.isLate
 		o.update(func(*status.Output) {
 			if o.position = next.record.Position; o.behindSince.IsZero() {
 				o.behindSince = time.Now()
 			}
-			if next.isLate {
+			if isLate {
 				o.skippedAt = time.Now()
 				o.channel.metrics.skipCount.Inc()
 			}

@@ -91,6 +91,8 @@ func (c *rtmpConnection) writeFormat(format *streamFormat, decodeTime int64) (er
 	return err
 }
 
+func (*rtmpConnection) hasNewDrops() bool { return false }
+
 func (c *rtmpConnection) finish(ctx context.Context) {
 	if c.socket.SetWriteDeadline(time.Now().Add(finishTimeout)) != nil || c.publisher.Unpublish() != nil {
 		return

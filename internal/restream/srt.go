@@ -33,10 +33,11 @@ const (
 var errSRTClosed = errors.New("the SRT listener closed the connection, or stopped answering")
 
 type srtConnection struct {
-	ctx     context.Context
-	conn    gosrt.Conn
-	latency time.Duration
-	pacer   *rate.Limiter
+	ctx        context.Context
+	conn       gosrt.Conn
+	latency    time.Duration
+	pacer      *rate.Limiter
+	statistics gosrt.Statistics
 	// muxer writes to buffer, with the audio of format.
 	buffer       bytes.Buffer
 	muxer        *mpegts.Writer
@@ -114,6 +115,12 @@ func (c *srtConnection) applyFormat(format *streamFormat) error {
 		c.muxer.Tracks = append(c.muxer.Tracks, c.audio)
 	}
 	return c.muxer.Initialize()
+}
+
+func (c *srtConnection) hasNewDrops() bool {
+	previousCount := c.statistics.Accumulated.PktSendDrop
+	c.conn.Stats(&c.statistics)
+	return c.statistics.Accumulated.PktSendDrop > previousCount
 }
 
 // finish lets the receiver play out its buffer, which it drops at the close.
