@@ -4,6 +4,7 @@ package isolation
 
 import (
 	"crypto/tls"
+	"encoding/json"
 	"net/http"
 	"os"
 	"os/exec"
@@ -18,9 +19,11 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"vaselka/e2e/harness"
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/witness"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/node/launcher"
@@ -103,7 +106,15 @@ func TestNodeCertificateActsOnlyUnderItsName(t *testing.T) {
 		require.ErrorContains(t, err, `the certificate of the edge "edge-1" may not act as "invented"`)
 	}
 
-	conn := wire.Dialer{TLSConfig: copyCertificate(t, cluster, "origin-2").config}.Connect(cluster.FindNode("origin-1").Address("peer"), "log", wire.Options{HeartbeatInterval: time.Second})
+	origin := copyCertificate(t, cluster, "origin-2")
+	member, err := grpc.NewClient(cluster.FindNode("control-1").Address("etcd"), grpc.WithNoProxy(), grpc.WithTransportCredentials(credentials.NewTLS(origin.config)))
+	require.NoError(t, err)
+	defer member.Close()
+	report, err := json.Marshal(witness.Report{Node: witness.Node{Name: "origin-1"}})
+	require.NoError(t, err)
+	require.ErrorContains(t, member.Invoke(t.Context(), witness.ExchangeMethod, wrapperspb.Bytes(report), new(wrapperspb.BytesValue)), `may not act as "origin-1"`)
+
+	conn := wire.Dialer{TLSConfig: origin.config}.Connect(cluster.FindNode("origin-1").Address("peer"), "log", wire.Options{HeartbeatInterval: time.Second})
 	fields, _ := (&partlog.Message{Type: partlog.TypePing, Sender: partlog.Member{Name: "origin-3", BootID: 1}}).Marshal()
 	require.NoError(t, conn.Send(wire.MessageType(partlog.TypePing), fields))
 	go conn.Receive() //nolint:errcheck // Only heartbeats arrive.
