@@ -218,3 +218,32 @@ func TestHostsLeaveASilentRegion(t *testing.T) { testLossOfTheHostsRegion(t, sce
 func TestHostsLeaveARegionThatIsCutOff(t *testing.T) {
 	testLossOfTheHostsRegion(t, scenario.ActionPartition, scenario.DirectionCluster)
 }
+
+//ci:extended the switch has a time target
+//ci:cores 4
+func TestSilentIngestNodeSendsOnlyABackupsShowAbroad(t *testing.T) {
+	cluster, _ := startDistantRegions(t, 2)
+	if cluster == nil {
+		return
+	}
+	page := startPageShow(t, cluster)
+	node := page.FindIngestNode(t)
+	redundant := recordElsewhere(t, cluster, "redundant", "144p")
+	harness.StartFFmpeg(t, harness.PhoneArguments+redundant.FormatOutput("rtmp", node.Name))
+	harness.StartFFmpeg(t, harness.PhoneArguments+redundant.FormatOutput("srt", "ingest-3")+"?backup=1")
+	harness.WaitUntil(t, "the backup", func() bool { return harness.ReadChannel(t, cluster, "redundant").Health.Backup == admin.BackupReady })
+	redundant.WaitForParts(t, 15)
+	startIndex := len(redundant.ListParts()) - 1
+	require.NoError(t, node.Signal(syscall.SIGSTOP))
+	defer node.Kill()
+
+	redundant.WaitForParts(t, 15)
+	_, interval := logInterruption(t, "switch", redundant, startIndex)
+	assert.LessOrEqual(t, interval, 1500*time.Millisecond)
+	startIndex = len(redundant.ListParts()) - 1
+	waitForRegion(t, redundant, func(region string) bool { return region == "region-3" })
+	parts, _ := logInterruption(t, "move to the backup's region", redundant, startIndex)
+	assert.NoError(t, harness.FindLoss(parts))
+	assert.False(t, page.WaitForParts(t, 1)[0].IsGap)
+	assert.Equal(t, homeRegion, page.FindIngestNode(t).Region)
+}

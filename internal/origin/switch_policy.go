@@ -65,7 +65,7 @@ func (s *standbyStream) selectSwitchEntry(active activeStream) (entry uint64, is
 	case active.isExpected:
 		delay = takeoverSwitchDelay
 	case s.offer.IsSteady:
-		delay = steadySwitchDelay
+		delay = steadySwitchDelay - min(s.roundTrip, maxCaptureMargin) // Its first frames arrive a round trip after the switch.
 	}
 	if s.offerTime.Sub(active.progressTime) < delay || s.offerTime.Sub(s.resumptionTime) < min(delay, stallRecoveryDelay) {
 		return 0, false

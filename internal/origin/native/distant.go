@@ -47,6 +47,7 @@ func (p Peer) dial(ctx context.Context, dialer wire.Dialer, service string, opti
 		return nil, 0, err
 	}
 	roundTrip = min(max(connectDuration, time.Since(startTime)-connectDuration), maxRoundTrip)
+	_ = conn.SelectBBR() // Without it the default stays, whose rate falls with random loss.
 	conn.SetSilenceTimeout(options.SilenceTimeout + roundTrip)
 	return conn, roundTrip, nil
 }
