@@ -33,8 +33,15 @@ stream looks newer than it is.
 | Ingest node killed | 1.02 s | 1.02 s |
 | Ingest node paused | 1.12 s | 1.09 s |
 
+With the standby 250 ms from the writer, three runs took 1.51 to 1.57 s. Starting the switch earlier by the round trip gave 1.02 to 1.16 s. BBR on that connection came with it, and
+was not measured by itself. These runs had one rung of 250 kbit/s, and did not vary the keyframe's phase.
+
+One ffmpeg that sent the same stream over RTMP and SRT got dates within 1 ms of each other, at three bitrates, so 50 ms of margin is enough for that case.
+
 ## What remains
 
+- A distant standby's connection is idle, so TCP starts slowly at the switch. At a full ladder's bitrate that takes several round trips. Sending video from the first sign of a failure would hide some of them.
+- A new writer waits 0.6 s for the encoder that was on the air. In a move to the standby's region, the standby can therefore take over needlessly.
 - Without a clock in the streams, nothing shows that one encoder has more latency than the other. Comparing their audio could.
 - A primary that is seconds late, but keeps completing parts, is not replaced.
 - A backup encoder that reconnects by itself for days joins the channel's next show. Health shows it, and `rotate-key` removes it.
