@@ -82,3 +82,38 @@ per edge (calculated). With those thresholds, four large channels had 0.38 hands
 | Profile-guided optimization | Not measured. The main package's dependencies would be compiled apart from those of the tests. |
 
 The wrong guess was that batches would also help the edges, by warming their caches. A record's viewers are its own, so its cost there does not depend on when the others arrive.
+
+## Against the release
+
+`219071b` and `7c8aa72d` ran side by side on a quiet machine of 32 cores, each with 8 for its servers, and changed sides between pairs. The release's viewers are those of `bdd65459`, which prefetch as its page did.
+That is the comparison of two products. The release's servers with today's player, which does not play the next channel unseen, show what the servers alone have gained.
+
+| Scenario | Viewers per server core, old | New | Ratio | Goal | kbit/s, old and new | Delivery p99, ms |
+|---|--:|--:|--:|--:|---|---|
+| 4,000 viewers on 120 channels | 576, 615, 637 | 855, 949, 979 | **1.48, 1.54, 1.54** | 2 | 2,770; 2,930 | 23 to 45; 40 to 48 |
+| 6,000 viewers on 4 channels | 1,468, 1,714, 1,717 | 2,095, 2,274, 2,243 | **1.43, 1.33, 1.31** | 1.5 | 2,970 to 3,050; 3,160 | 56 to 78; 37 to 50 |
+| Not tuned on: 3,400 viewers, 170 channels, Zipf exponent 1.05 | 460 | 719 | 1.56 | | 2,710; 2,950 | 197; 53 |
+| 120 channels, old servers with today's player (one run, not paired) | 643 | | About 1.5 | | 2,940 | 26 |
+| 4 channels, the same | 2,285 | | **About 1.0** | | 3,150 | 45 |
+
+Deal reach agreed within 0.15 points, except in the first pair of 4 channels, where the release had 92.6% against 94.4%. **Both goals are missed**, and with large channels the whole gain is the player's.
+
+| Quantity | Now | Goal |
+|---|--:|--:|
+| Origins' cores per channel; the release has 0.023 | 0.0136 to 0.0155 | 0.008 |
+| The same for 1,000 unwatched small channels, one run | 0.0023 | 0.002 |
+| Origins' MiB per channel; 17 with `GOGC=50` | 23 | 25 |
+| An edge with 200 channels against one with one, 2,000 viewers, one pair | 1.52 | 1.3 |
+| Handshakes per swipe on 120 and on 4 channels; 0.82 and 0.15 with the earlier thresholds | 1.18; 0.31 to 0.33 | 0.3 |
+| The load generator over the edges, on 120 and on 4 channels | 1.5 to 1.6; 1.1 | 1 |
+
+The thresholds of 12 and 100 did not keep large channels under 0.3 handshakes, as I had expected. The count includes the ramp, in which those channels are small; that was not verified as the cause.
+
+Failover had 40 channels on four origins, in four clusters of each version at once, with two kills and two pauses of a writer in each. Their longest intervals between parts, in ms:
+
+| Fault | `0e54f5dc` | `7c8aa72d` |
+|---|---|---|
+| Kill | 290, 393, 419, 425 | 326, 329, 365, 451 |
+| Pause | 457, 515, 655, 763 | 511, 584, 754, 790 |
+
+The ranges overlap, and that sample cannot resolve a difference under about 100 ms. Both versions exceed the 400 ms of a kill with ten channels per origin. On busy shared cores, both took up to 1.5 or 1.7 s.
