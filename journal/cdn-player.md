@@ -56,3 +56,5 @@ The second row was a wrong guess of the pattern: after a poll the next playlists
 alike, so the excuse ends after 1.5 s without a timely one. With the rule forced on, the simulated crowds had the same deal reach (93.01%) and bitrate as without it.
 
 Excusing 100 ms of each part's wait on every CDN gained nothing through Varnish: 2,792 against 2,821 kbit/s with 500 viewers, where direct delivery gave 3,003.
+
+With 1,000 viewers on a quiet machine, nginx then gave 4% less than direct delivery in three runs. Varnish gave 7 to 9% less on five shared cores, and 3 to 5% less on 16.
