@@ -40,3 +40,21 @@ order without a gap or a discontinuity. It failed before the change.
 - At 5 frames/s, the wait for a deferred group caused a gap. The muxer now adds skip pictures as soon as it knows that the group is too long.
 - The property test's 80 seeds missed that a late B-frame let the next ones precede the deferred pictures of the previous group. Seed 1480 found it. Of 8,000 seeds, 852
   and 2640 still fail: with 7 B-frames at 10 frames/s, a date is 30 or 70 ms beyond the tolerance. The first failed before this change too.
+
+## Reversed
+
+The deferral broke the rule that an error never makes video look fresher. Its pictures were dated too recent by the whole still, 11.5 s in the
+test, and played against other audio without a mark. The tests had to exempt them from the check of dates. `cc94c7ad` holds that design.
+
+The pictures leave the encoder only when the still ends, and the audio of their time has been published by then. A timeline can have only two of
+these: audio that continues, true dates, and every picture. One rule therefore replaces the deferral: a picture over 300 ms into a published pause
+is a marked loss, whatever delayed it. The tests exempt no picture now.
+
+| Other option, not built | Why not |
+|---|---|
+| True dates for these pictures, between two discontinuities | Two segments with media would have the same dates, and the audio would still be another time's. |
+| Pass them through with durations of 3 ms, as references only | They would be a visible fast-forward with wrong dates. |
+| Hold the still up to the next keyframe, in place of gaps | A moving scene would look like a current still for up to 8.3 s. |
+
+The cost is that of the first section: without a transcoder, the loss lasts until the next keyframe. An encoder with a lookahead whose timestamps
+stand still in the pause also loses 3.1 s of pictures again. Of 3,000 seeds, 852 still fails: its date is 29 ms beyond the tolerance.

@@ -91,32 +91,30 @@ func recordPassThrough(t *testing.T) *harness.RecordedChannel {
 	return current
 }
 
-func TestStillOfADefaultEncoderPassesThroughWithoutAMarkOrATranscoder(t *testing.T) {
+func TestShortStillOfADefaultEncoderPassesThroughWithoutAMark(t *testing.T) {
 	t.Parallel()
-	for _, duration := range []time.Duration{700 * time.Millisecond, 2500 * time.Millisecond} {
-		t.Run(duration.String(), func(t *testing.T) {
-			t.Parallel()
-			current := recordPassThrough(t)
-			startStillWithLookahead(t, current, duration, "origin-1")
-			parts := current.WaitForParts(t, 55)
-			checkAudioIsContinuous(t, parts, 100*time.Millisecond)
-			require.Equal(t, parts[0].Segment.DiscontinuityCount, parts[54].Segment.DiscontinuityCount)
-		})
-	}
+	current := recordPassThrough(t)
+	startStillWithLookahead(t, current, 700*time.Millisecond, "ingest-1")
+	parts := current.WaitForParts(t, 50)
+	checkAudioIsContinuous(t, parts, 100*time.Millisecond)
+	require.Equal(t, parts[0].Segment.DiscontinuityCount, parts[49].Segment.DiscontinuityCount)
 }
 
-func TestTranscodedLookaheadFollowsALongStillWithoutAMark(t *testing.T) {
+//ci:extended the transcoder must keep up with real time
+func TestTranscodedLookaheadOfALongStillIsOneMarkedLoss(t *testing.T) {
 	t.Parallel()
 	current := harness.RecordChannel(t, harness.StartCluster(t, harness.ConfigureIngestNodes(nil)), "shop", "72p")
 	startStillWithLookahead(t, current, 2500*time.Millisecond, "ingest-1")
-	require.NoError(t, harness.FindLoss(current.WaitForParts(t, 55)))
+	parts := current.WaitForParts(t, 55)
+	checkAudioIsContinuous(t, parts, 100*time.Millisecond)
+	require.Equal(t, parts[0].Segment.DiscontinuityCount+1, parts[54].Segment.DiscontinuityCount)
 }
 
 //ci:extended it waits for the end of a repair, and a transcoder must start within a second
 func TestLongStillOfADefaultEncoderIsTranscodedUntilTheVideoIsRegular(t *testing.T) {
 	t.Parallel()
 	current := recordPassThrough(t)
-	startStillWithLookahead(t, current, 5*time.Second, "ingest-1")
+	startStillWithLookahead(t, current, 2500*time.Millisecond, "ingest-1")
 	checkAudioIsContinuous(t, current.WaitForParts(t, 70), 2*time.Second)
 	for _, isExpected := range []bool{true, false} {
 		_, input := current.FetchHealth(t)
@@ -129,11 +127,11 @@ func TestLongStillOfADefaultEncoderIsTranscodedUntilTheVideoIsRegular(t *testing
 	require.Equal(t, parts[0].Format.Video[0].SPS, parts[len(parts)-1].Format.Video[0].SPS)
 }
 
-//ci:extended the still must outlast the playlist
+//ci:extended it waits for a keyframe of a default encoder
 func TestLongStillWithoutATranscoderIsAGapWithAHealthReason(t *testing.T) {
 	t.Parallel()
 	current := recordPassThrough(t)
-	startStillWithLookahead(t, current, 18*time.Second, "origin-1")
+	startStillWithLookahead(t, current, 2500*time.Millisecond, "origin-1")
 	harness.WaitUntil(t, "a gap", func() bool { return hasGap(current.ListParts()) })
 	harness.WaitUntil(t, "video after the gap", func() bool { return !hasGap(current.WaitForParts(t, 1)) })
 	harness.WaitUntil(t, "the cause in the channel's health", func() bool {

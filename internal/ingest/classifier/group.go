@@ -243,8 +243,7 @@ func (t *videoTrack) insertPictures(group []picture, sorted []*picture) {
 			}
 			inserted.IsLate = inserted.presentationTime <= t.groupPauseTime
 		}
-		// A late picture has its own time, which can precede the deferred pictures of the previous group.
-		previousTime, previousCount = max(previousTime, inserted.presentationTime), inserted.order.Count
+		previousTime, previousCount = inserted.presentationTime, inserted.order.Count
 	}
 }
 
@@ -260,7 +259,6 @@ func (c *Classifier) outputPicture(t *videoTrack, output *picture, continuesGrou
 		ownTime = t.outputTime - t.reorderDelay
 	}
 	c.observePicture(t, ownTime, output)
-	ownTime = t.applyDeferral(ownTime)
 	frame.DecodeTime, frame.ContinuesGroup = max(ownTime, t.decodeTime+1), continuesGroup
 	frame.CompositionOffset = int32(output.presentationTime - frame.DecodeTime)
 	if t.decodeTime, t.picturesSinceShift, output.Data = frame.DecodeTime, t.picturesSinceShift+1, nil; !frame.IsLate {

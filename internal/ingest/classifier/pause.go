@@ -53,9 +53,6 @@ type pauseState struct {
 	// isBehind reports that the pictures since the arrival time behindSince have not gained on their lag of behindLag.
 	isBehind               bool
 	behindSince, behindLag int64
-	// isDeferring reports that the late pictures come from the encoder's lookahead. They follow the pause, deferral after their times.
-	isDeferring bool
-	deferral    int64
 
 	// The remaining fields describe the pictures in the order of their arrival. frameInterval is the median of intervals.
 	frameInterval int64
@@ -174,14 +171,10 @@ func (c *Classifier) hasLookahead(t *videoTrack) bool { return c.HasLookahead ||
 func (t *videoTrack) mayReorder() bool { return t.hasReordering || t.reorderDelay > 0 }
 
 // isLatenessUndecided reports whether a late picture must wait for later ones. They show whether the video catches up, or whether its
-// timestamps stood still in the pause.
+// timestamps stood still in the pause. An encoder's lookahead lasts too long for that wait.
 func (c *Classifier) isLatenessUndecided(t *videoTrack, first *picture) bool {
-	if !t.isResumedLate(first) || t.isBehind && t.isLate(t.latestTime) {
+	if !t.isResumedLate(first) || t.isBehind && t.isLate(t.latestTime) || c.hasLookahead(t) {
 		return false
-	} else if c.hasLookahead(t) {
-		resumed := t.listResumedPictures()
-		t.isDeferring = t.measureLateGain(resumed) < minGain+t.batchDuration
-		return t.isDeferring && c.now-resumed[0].arrivalTime < pauseDelay
 	}
 	newest := &t.pending[len(t.pending)-1]
 	if newest.hostTime-first.hostTime-(newest.arrivalTime-first.arrivalTime) >= minGain {
@@ -191,35 +184,6 @@ func (c *Classifier) isLatenessUndecided(t *videoTrack, first *picture) bool {
 	}
 	t.isBehind, t.behindSince, t.behindLag = true, first.arrivalTime-maxCatchUpDuration, 0
 	return false
-}
-
-// listResumedPictures returns the pending pictures without the start of a group that had arrived before the pause.
-func (t *videoTrack) listResumedPictures() []picture {
-	index := len(t.pending) - 1
-	for index > 0 && t.pending[index].arrivalTime-t.pending[index-1].arrivalTime <= maxGroupWait {
-		index--
-	}
-	return t.pending[index:]
-}
-
-// measureLateGain returns the time by which the late pictures among resumed have arrived faster than they were captured. Delayed
-// video catches up, whereas a lookahead releases one picture for each new one.
-func (t *videoTrack) measureLateGain(resumed []picture) (gain int64) {
-	count := int64(0)
-	for index := range resumed {
-		if next := &resumed[index]; t.isLate(next.hostTime + t.shift) {
-			gain, count = count*t.frameInterval-(next.arrivalTime-resumed[0].arrivalTime), count+1
-		}
-	}
-	return gain
-}
-
-// applyDeferral returns the decode time of a picture on the timeline. Decode times leave a deferral a few pictures after presentation times.
-func (t *videoTrack) applyDeferral(ownTime int64) int64 {
-	if abs(ownTime+t.deferral-t.decodeTime) >= abs(ownTime-t.decodeTime) {
-		t.deferral = 0
-	}
-	return ownTime + t.deferral
 }
 
 // checkProgress takes each picture's mapped time. It returns another if the track's timestamps have stood still.

@@ -209,24 +209,22 @@ func (c *Classifier) mapPicture(t *videoTrack, next *picture, arrived arrival, m
 		t.previousShift, t.picturesSinceShift = shift, 0
 	}
 	mappedTime := next.hostTime + t.shift
-	isLate := t.isLate(mappedTime)
-	t.isPromptPause = t.isPromptPause && !isLate
-	if next.presentationTime, next.IsLate = mappedTime, isLate && !t.isDeferring; !next.IsLate {
+	if next.presentationTime, next.IsLate = mappedTime, t.isLate(mappedTime); next.IsLate {
+		t.isPromptPause = false
+	} else {
 		// A lookahead's pictures keep their pace, because the pause that has delayed them follows them, and absorbs the delay.
 		interval := min(max(mappedTime-t.latestTime, 0), t.frameInterval, MaxJitter)
 		if !c.hasLookahead(t) || c.now >= t.lookaheadEndTime || t.outputTime == t.pauseTime {
 			interval /= catchUpSpeed
 		}
 		t.outputTime = max(mappedTime, t.outputTime+max(interval, MinPictureInterval)+missingDuration/catchUpSpeed)
-		if next.presentationTime = t.outputTime; isLate {
-			t.deferral = t.outputTime - mappedTime
-		}
+		next.presentationTime = t.outputTime
 	}
 	if t.batchDuration = min(t.batchDuration+t.frameInterval, maxTrackLag); arrived.arrivalTime != t.latest.arrivalTime || next.Duration == 0 {
 		t.batchDuration = 0
 	}
 	if t.latestTime, t.latest = mappedTime, arrived; mappedTime > t.pauseTime {
-		t.pauseTime, t.isDeferring = noPauseTime, false
+		t.pauseTime = noPauseTime
 	}
 }
 

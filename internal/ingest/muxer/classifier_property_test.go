@@ -74,8 +74,6 @@ type randomStream struct {
 	description string
 	// sent holds the messages that the encoder sent, and received those that arrived.
 	sent, received []message
-	// undeferred holds the sent ones without the pictures that a long still can defer.
-	undeferred []message
 	// isLossless reports that no fault explains a missing picture, and hasTrueTimestamps that none explains a wrong date.
 	isLossless, hasTrueTimestamps bool
 }
@@ -92,15 +90,11 @@ func buildRandomStream(seed uint64) randomStream {
 	stream := randomStream{description: fmt.Sprint(encoder, " interval ", frameInterval, " audio ", hasAudio), isLossless: true, hasTrueTimestamps: true}
 	messages := editMessages(buildMessages(len(encoder.bFrameCounts), 20*second), keepOneFramePer(frameInterval))
 	var uplinkEdits []edit
-	var stillStarts []float64
 	for _, start := range []float64{4 + random.Float64(), 11 + random.Float64()} {
 		duration, jump := random.Float64()*float64(selectValue(1, 1, 4)), int64(selectValue(-3600_000, -700, -50, 150, 500, 5000, 3600_000))*millisecond
 		kind := []string{"pause", "stall", "late video", "loss", "jump", "clock step"}[random.IntN(6)]
 		stream.description += fmt.Sprintf(", %s at %.3f s for %.3f s or %d ticks", kind, start, duration, jump)
 		stream.isLossless = stream.isLossless && kind != "loss" && (hasAudio || kind != "stall" && kind != "late video")
-		if kind == "pause" && duration+float64(int64(slices.Max(encoder.bFrameCounts))*frameInterval)/second > 1.1 {
-			stillStarts = append(stillStarts, start)
-		}
 		switch addJump := func(time int64) int64 { return time + jump*min(max(time-int64(start*second), 0), 1) }; kind {
 		case "pause":
 			messages = editMessages(messages, applyToVideo(applyBetween(start, start+duration, removeMessage)))
@@ -127,17 +121,13 @@ func buildRandomStream(seed uint64) randomStream {
 	if stream.sent = encoder.encodeMessages(messages); !hasAudio {
 		stream.sent = editMessages(stream.sent, applyToAudio(removeMessage))
 	}
-	stream.undeferred = stream.sent
-	for _, start := range stillStarts {
-		stream.undeferred = encoder.removeDeferredPictures(stream.undeferred, start, frameInterval)
-	}
 	stream.received = editMessages(slices.Clone(stream.sent), uplinkEdits...)
 	return stream
 }
 
 func TestEachPictureIsForwardedOnceAndInOrderOrCoveredByAMark(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{1480} // It has late B-frames after deferred pictures.
+	seeds := []uint64{1480} // It has late B-frames after a long still.
 	for seed := range uint64(*seedCount) {
 		seeds = append(seeds, seed)
 	}
@@ -154,7 +144,7 @@ func TestEachPictureIsForwardedOnceAndInOrderOrCoveredByAMark(t *testing.T) {
 			}
 			p.checkMarks(stream.sent)
 			if stream.hasTrueTimestamps {
-				p.checkNoPictureLooksFresher(stream.undeferred, classifier.MaxOverlap+frameDuration)
+				p.checkNoPictureLooksFresher(stream.sent, classifier.MaxOverlap+frameDuration)
 			}
 		})
 	}

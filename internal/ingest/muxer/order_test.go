@@ -115,28 +115,24 @@ func (p *pipeline) checkNoPictureLooksFresher(messages []message, tolerance int6
 	}
 }
 
-func TestLongStillLosesNothing(t *testing.T) {
+func TestLongStillWithBFramesIsMarkedExactlyAndNamesItsCause(t *testing.T) {
 	t.Parallel()
-	for _, encoder := range append(slices.Clone(pausingEncoders), bFrameEncoder{bFrameCounts: []int{3}, isLive: true, hasPyramid: true, lookaheadCount: 15}) {
+	for _, encoder := range pausingEncoders {
 		for _, duration := range []float64{1.5, 2.5, 11.5} {
 			runAtEachPicture(t, fmt.Sprint(encoder, duration), func(t *testing.T, start float64) {
 				messages := buildPause(encoder, start, duration)
-				p, omittedCount := checkPictureOrder(t, messages)
-				require.Zero(t, omittedCount)
-				require.Empty(t, p.repairCause)
-				p.checkNoPictureLooksFresher(encoder.removeDeferredPictures(messages, start, frameDuration), classifier.MaxOverlap)
+				p, err := runPipeline(t, messages)
+				require.NoError(t, err)
+				require.Equal(t, p.checkMarks(messages) > 0, p.repairCause != "", p.repairCause)
+				p.checkNoPictureLooksFresher(messages, classifier.MaxOverlap)
+				stored := p.readStoredFrames()
+				for _, m := range messages {
+					// The next keyframe is at most 1 s away.
+					require.True(t, !m.isVideo() || !m.isBetween(start+duration+1.1, 1000) || stored[readIdentity(m.Data)].record != nil, readIdentity(m.Data))
+				}
 			})
 		}
 	}
-}
-
-// removeDeferredPictures returns messages without the pictures from before a still at startSecond that can only be shown after it.
-func (e bFrameEncoder) removeDeferredPictures(messages []message, startSecond float64, frameInterval int64) []message {
-	count := 2 * slices.Max(e.bFrameCounts)
-	if e.isLive {
-		count += e.lookaheadCount
-	}
-	return editMessages(slices.Clone(messages), applyToVideo(applyBetween(startSecond-float64(int64(count)*frameInterval)/second-0.01, startSecond, removeMessage)))
 }
 
 func TestStallWithinAGroupOfBFramesLosesNothing(t *testing.T) {

@@ -2,6 +2,7 @@ package muxer
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,16 +21,15 @@ const (
 	// Viewers can join only at a keyframe, so a pause needs a repair after maxJoinableDuration. It becomes a loss after
 	// maxStillDuration, when its keyframe has left the playlist.
 	maxJoinableDuration, maxStillDuration = 3000 * millisecond, 15_000 * millisecond
-	// maxGroupDuration keeps the wait for a reorder group within the packager's loss timeout. Skip pictures precede a longer one.
+	// maxGroupDuration keeps the wait for a reorder group within the packager's loss timeout.
 	maxGroupDuration = 1300 * millisecond
 	// maxReorderDelay bounds the time by which decode times precede presentation times.
 	maxReorderDelay = 600 * millisecond
 	// MaxReorderedInterval is the longest interval between pictures at which WebKit starts video with B-frames.
 	MaxReorderedInterval = 170 * millisecond
 
-	unjoinableCause    = "the video pauses, and viewers can join only at a keyframe"
-	repeatedPauseCause = "the video pauses repeatedly within a group of B-frames"
-	unrepeatableCause  = "the video pauses at a picture that cannot be repeated"
+	unjoinableCause   = "the video pauses, and viewers can join only at a keyframe"
+	unrepeatableCause = "the video pauses at a picture that cannot be repeated"
 )
 
 // videoTrack makes the frames of one track contiguous. It gives the pictures of each reorder group consecutive decode times, and
@@ -89,7 +89,7 @@ func (t *videoTrack) addFrame(frame media.Frame) {
 		t.recordLoss("")
 	}
 	if frame.IsLate {
-		t.recordLoss("pictures arrive after a pause has taken their time")
+		t.recordLoss("pictures arrive after a pause has taken their time, as they do from an encoder with a lookahead")
 	} else if added, isDecodable := t.assembler.assemble(frame); isDecodable {
 		t.waiting = append(t.waiting, added)
 		t.queueGroups(false)
@@ -117,54 +117,28 @@ func (t *videoTrack) queueGroups(isFinal bool) {
 		}
 		slices.Sort(times)
 		isComplete := length < len(t.waiting) || !group[length-1].ContinuesGroup
-		// A long pause within a group precedes it, so the group is due with its last picture.
-		startTime, isDeferred := times[0], times[length-1]-times[0] > maxGroupDuration
-		if isDeferred {
-			startTime = times[length-1] - int64(length-1)*t.interval
-		}
-		if isDeferred && length > 2 && times[length/2]-times[0] > maxFrameDuration && times[length-1]-times[length/2] > maxFrameDuration {
-			// Only the last picture of such a group has its time, and a rung of a ladder falls behind the others, so no repair can wait.
-			t.repairCause, t.lossCause = repeatedPauseCause, repeatedPauseCause
-		}
-		if !isComplete || !isFinal && t.hasPicture && !t.isLost && startTime-t.reorderDelay > t.receivedTime+maxFrameDuration {
-			if isDeferred {
-				t.addPause(t.receivedTime)
-			}
+		switch duration := times[length-1] - times[0]; {
+		case duration > maxGroupDuration:
+			t.dropGroup(length, fmt.Sprintf("a group of B-frames lasts %v, limit %v", formatTicks(duration), formatTicks(maxGroupDuration)))
+		case !isComplete, !isFinal && t.hasPicture && !t.isLost && times[0]-t.reorderDelay > t.receivedTime+maxFrameDuration:
 			return
-		}
-		if isDeferred || t.hasPicture && !t.isLost && startTime < t.presentationTime-classifier.MaxOverlap {
-			t.deferGroup(group, times)
-		}
-		if t.fillInterval(&group[0], times[0]) {
-			t.queueGroup(group, times)
-			t.waiting = slices.Delete(t.waiting, 0, length)
-		} else {
-			t.dropGroups()
+		case t.hasPicture && !t.isLost && times[0] < t.presentationTime-classifier.MaxOverlap:
+			t.dropGroup(length, "the video pauses within a group of B-frames")
+		default:
+			if t.fillInterval(&group[0], times[0]) {
+				t.queueGroup(group, times)
+				t.waiting = slices.Delete(t.waiting, 0, length)
+			} else {
+				t.dropGroup(0, unrepeatableCause)
+			}
 		}
 	}
 }
 
-// deferGroup moves the pauses within a group to its start, where a skip picture shows the previous group's last picture. It
-// changes the composition offsets of group, and its sorted presentation times.
-func (t *videoTrack) deferGroup(group []picture, times []int64) {
-	hostTimes := slices.Clone(times)
-	for index := len(times) - 2; index >= 0; index-- {
-		interval := hostTimes[index+1] - hostTimes[index]
-		if interval > maxFrameDuration {
-			interval = t.interval
-		}
-		times[index] = times[index+1] - interval
-	}
-	for index := range group {
-		rank, _ := slices.BinarySearch(hostTimes, group[index].getPresentationTime())
-		group[index].CompositionOffset = int32(times[rank] - group[index].DecodeTime)
-	}
-}
-
-// dropGroups keeps only the waiting pictures from the next IDR picture on.
-func (t *videoTrack) dropGroups() {
-	remaining, activeSPS := t.waiting, t.assembler.activeSPS
-	t.recordLoss(unrepeatableCause)
+// dropGroup keeps only the waiting pictures from the next IDR picture on.
+func (t *videoTrack) dropGroup(length int, repairCause string) {
+	remaining, activeSPS := t.waiting[length:], t.assembler.activeSPS
+	t.recordLoss(repairCause)
 	if index := slices.IndexFunc(remaining, func(next picture) bool { return next.IsKeyframe }); index >= 0 {
 		t.waiting, t.assembler.activeSPS = remaining[index:], activeSPS
 	}
@@ -328,4 +302,8 @@ func (t *videoTrack) queueSkipPictures(endTime int64) bool {
 // measureGridOffset returns the time since the previous boundary of skip pictures.
 func measureGridOffset(presentationTime int64) int64 {
 	return (presentationTime%skipDuration + skipDuration) % skipDuration
+}
+
+func formatTicks(ticks int64) time.Duration {
+	return media.TicksToDuration(ticks).Round(time.Millisecond)
 }
