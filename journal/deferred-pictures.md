@@ -57,4 +57,4 @@ is a marked loss, whatever delayed it. The tests exempt no picture now.
 | Hold the still up to the next keyframe, in place of gaps | A moving scene would look like a current still for up to 8.3 s. |
 
 The cost is that of the first section: without a transcoder, the loss lasts until the next keyframe. An encoder with a lookahead whose timestamps
-stand still in the pause also loses 3.1 s of pictures again. Of 3,000 seeds, 852 still fails: its date is 29 ms beyond the tolerance.
+stand still in the pause also loses 3.1 s of pictures again. Of 8,000 seeds, 852 and 7008 fail: a date is 29 or 68 ms beyond the tolerance.
