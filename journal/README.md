@@ -9,6 +9,13 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 |---|---|---|
 | Whole system | [Baseline](baseline.md) | What did the first complete pipeline achieve? |
 | | [Peak load](peak-load.md) | What did each large run break? |
+| | [System cost](system-cost.md) | What does a long tail cost, and what do batches and timer slack save? |
+| | [Many machines again](scale-after-the-redesigns.md) | What did the redesigns do on hosts that withhold CPU time? |
+| | [Helm chart](kubernetes.md) | Which workloads and upgrades are safe on Kubernetes? |
+| Regions | [Loss of a region](region-loss.md) | What fences a lost region, and how does a takeover use a distant etcd? |
+| | [Viewers](region-viewers.md) | How do viewers and media get around a lost region or link? |
+| | [Moving hosts](moving-hosts.md) | How do hosts and shows change their region? |
+| | [Real sites](real-sites.md) | Do the results hold on separate machines? |
 | Ingest | [Encoder adapters](encoder-adapters.md) | How do RTMP and fragmented MP4 become frames? |
 | | [Normalizer](normalizer.md) | What happens to pauses, jumps and changes of format? |
 | | [Classifier](classifier.md) | Who decides what is a frame, a pause or a loss? |
@@ -20,6 +27,8 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Transcoder](transcoder.md) | How does one rendition become a ladder that survives crashes and overload? |
 | | [Pacer](pacer.md) | Why does the transcoder hold decoded pictures? |
 | | [Encoder effort](encoder-effort.md) | Which rungs are encoded, and with how many bits and cores? |
+| | [Remaining levers](remaining-encoder-levers.md) | What else lowers the bits of a large channel? |
+| | [Backup streams](backup-streams.md) | When does a second encoder take over? |
 | | [Deferred pictures](deferred-pictures.md) | What happens to the pictures that a still overtakes? |
 | | [Ingest failover](ingest-failover.md) | How does an encoder follow its writer? |
 | | [Part boundaries](part-boundaries.md) | Where do parts and segments end? |
@@ -45,12 +54,16 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Player](cdn-player.md) | When does a player leave a pathway? |
 | Recording | [Archive](archive.md) | How do two archivers write one recording? |
 | | [Replay](replay.md) | How are replays, clips and thumbnails served, and what do they cost live viewers? |
+| | [Origins' spool](origin-spool.md) | Who keeps what no archiver has? |
+| | [Replay usage](replay-usage.md) | How are replayed seconds counted once? |
+| | [Restreaming](restreaming.md) | Which node sends a show to other services? |
 | Edge | [Requests](edge-requests.md) | How is a held request answered? |
 | | [Server](edge-server.md) | Why an event loop, and not `net/http`? |
 | | [Overload](edge-overload.md) | What does a full edge refuse, and what does it send first? |
 | | [Bitrate ceiling](bitrate-ceiling.md) | How does an edge shed bitrate before viewers? |
 | | [Measured admission](measured-admission.md) | What does a viewer cost, and whose congestion is it? |
 | | [Handshake threads](handshake-threads.md) | What happens when a zone's viewers reconnect to busy edges? |
+| | [Bitrate at peak](peak-bitrate.md) | Why did a zone's failure or a crowd take most of the bitrate? |
 | | [Interface window](interface-window.md) | How does an edge stay on time on a full link without a configured rate? |
 | | [Next part](next-part.md) | Why is a playlist update one tag? |
 | | [Slowest 1%](edge-tail.md) | What delays the end of a burst? |
@@ -65,6 +78,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Benchmark](edge-benchmark.md) | How is the edge compared with other servers? |
 | Control plane | [etcd client](etcd-client.md) | How do caches stay current when members fail? |
 | | [Role certificates](role-certificates.md) | How is each role limited in etcd and on peer services? |
+| | [Node certificates](node-certificates.md) | How is a certificate bound to a name, and revoked? |
 | | [Health](health.md) | How are failed nodes and viewers without a picture found? |
 | | [Scale](control-plane-scale.md) | What do 1,000 nodes cost? |
 | | [etcd election](etcd-election.md) | Why does a killed leader cost 50 ms? |
@@ -75,6 +89,8 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Ended window](ended-window.md) | How does an ended broadcast stay retrievable for its whole window? |
 | | [End order](end-order.md) | Does a connection belong to a broadcast that has ended? |
 | | [Deals](deals.md) | Where does a running deal live? |
+| | [Auctions](auctions.md) | How do 20 updates a second fit playlists and etcd? |
+| | [Takedown](takedown-and-revocation.md) | How do suspensions and revoked viewers reach every edge? |
 | | [Webhooks](webhooks.md) | How does an event survive the failure of its sender? |
 | | [Event outbox](event-outbox.md) | Who owns a broadcast's phase and its events? |
 | | [Named streams](named-streams.md) | Why does no playlist URL from a router show a lower number? |
