@@ -861,6 +861,7 @@ components:
                   properties:
                     sha256: { type: string }
                     created_at: { type: string, format: date-time }
+        omitted_outputs: { type: array, items: { $ref: "#/components/schemas/OmittedOutput" }, description: "A backup lacks their keys, so a restore cannot create them" }
         pathway_weights: { type: object, additionalProperties: { type: integer }, description: A restore keeps the weights that the cluster has }
         revoked_admin_tokens: { type: array, items: { type: string }, description: "Names that no later restore creates; since version 3" }
         revoked_admin_token_hashes:
@@ -901,6 +902,14 @@ components:
       properties:
         restored_count: { type: integer }
         existing_names: { type: array, items: { type: string }, description: Channels that existed and were not changed }
+        missing_outputs: { type: array, items: { $ref: "#/components/schemas/OmittedOutput" }, description: Outputs of the backup that must be added again }
+    OmittedOutput:
+      type: object
+      properties:
+        channel: { type: string }
+        id: { type: string }
+        url: { type: string, description: "Only the scheme, the host and the port" }
+        rung: { type: string }
     Event:
       type: object
       properties:

@@ -30,7 +30,8 @@ just before its outputs moved would otherwise connect, and be displaced.
 
 **Gaps become gray.** Platforms end a stream after some seconds without media, and a host may be away for minutes.
 
-**Backups omit outputs.** A backup is a response of the API, and the key is never returned.
+**Backups omit outputs.** A backup is a response of the API, and the key is never returned. At first nothing said so, and a recovery lost every output without a sign.
+A backup now lists them without keys, and both commands report that. Encrypting the URLs would need a secret that all control nodes share and that outlasts their disks. An admin token can be rotated, and `ca.key` is on no node.
 
 ## Measurements
 

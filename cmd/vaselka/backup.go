@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,12 +16,18 @@ import (
 )
 
 func newBackupCommand(options *adminOptions) *cobra.Command {
-	return adminCall[admin.Backup]{
+	var command *cobra.Command
+	command = adminCall[admin.Backup]{
 		use: "backup", summary: "Print all channels and their hashed keys as JSON", arguments: cobra.NoArgs,
 		call: func(ctx context.Context, client *admin.Client, _ []string) (admin.Backup, error) {
-			return client.Backup(ctx)
+			backup, err := client.Backup(ctx)
+			if count := len(backup.OmittedOutputs); count > 0 {
+				command.PrintErrf("warning: the backup has no keys of outputs, so it cannot restore the %d in omitted_outputs; keep their URLs elsewhere\n", count)
+			}
+			return backup, err
 		},
 	}.buildCommand(options)
+	return command
 }
 
 func newRestoreCommand(options *adminOptions) *cobra.Command {
@@ -35,6 +42,12 @@ func newRestoreCommand(options *adminOptions) *cobra.Command {
 		},
 		print: func(output io.Writer, result admin.RestoreResult) {
 			fmt.Fprintf(output, "%d channels restored; %d already existed and were not changed\n", result.RestoredCount, len(result.ExistingNames))
+			if len(result.MissingOutputs) > 0 {
+				fmt.Fprintln(output, "A backup has no keys of outputs. Add these again with \"vaselka channel add-output\":\nCHANNEL\tID\tTARGET\tRUNG")
+			}
+			for _, missing := range result.MissingOutputs {
+				fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", missing.ChannelName, missing.ID, missing.URL, cmp.Or(missing.Rung, "highest"))
+			}
 		},
 	}.buildCommand(options)
 }

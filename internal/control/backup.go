@@ -50,6 +50,9 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	if backup.RevokedCertificates, err = a.readRevocations(request.Context()); err != nil {
 		return admin.Backup{}, err
 	}
+	if backup.OmittedOutputs, err = a.listOmittedOutputs(request.Context(), revision, backup.Channels); err != nil {
+		return admin.Backup{}, err
+	}
 	// This read follows that of the channels, so it has every revocation that their RevocationID stands for.
 	if backup.RevokedViewers, err = a.Channels.ListRevokedViewers(request.Context(), 0); err != nil {
 		return admin.Backup{}, err
@@ -135,8 +138,14 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 		channel.EnforcesTokens = channel.EnforcesTokens || a.TokenKeys != nil
 		backup.Channels[name] = channel
 	}
+	missingOutputs, err := a.selectMissingOutputs(request.Context(), backup)
+	if err != nil {
+		return admin.RestoreResult{}, err
+	}
 	existingNames, err := a.Channels.Restore(request.Context(), backup.Channels)
-	return admin.RestoreResult{RestoredCount: len(backup.Channels) - len(existingNames), ExistingNames: append([]string{}, existingNames...)}, err
+	return admin.RestoreResult{
+		RestoredCount: len(backup.Channels) - len(existingNames), ExistingNames: append([]string{}, existingNames...), MissingOutputs: missingOutputs,
+	}, err
 }
 
 // mergeToken returns a name's value after the restore of restored, from a backup of backupTime. Hashes need no order

@@ -53,6 +53,11 @@ func TestOutputsAreValidatedAndNeverShowTheirKeys(t *testing.T) {
 		text, err := json.Marshal([]any{list, backup})
 		require.NoError(t, err)
 		require.NotContains(t, string(text), "SECRET")
+		require.Len(t, backup.OmittedOutputs, maxOutputCount-1)
+		require.NoError(t, f.client.DeleteOutput(t.Context(), "shop", list.Outputs[0].ID))
+		result, err := f.client.RestoreBackup(t.Context(), backup)
+		require.NoError(t, err)
+		require.Equal(t, []admin.OmittedOutput{{ChannelName: "shop", ID: list.Outputs[0].ID, URL: "srt://target.test:9000"}}, result.MissingOutputs)
 
 		require.NoError(t, f.client.DeleteChannel(t.Context(), "shop"))
 		_, err = f.client.ProvisionChannel(t.Context(), "shop", "")
@@ -60,6 +65,9 @@ func TestOutputsAreValidatedAndNeverShowTheirKeys(t *testing.T) {
 		list, err = f.client.ListOutputs(t.Context(), "shop")
 		require.NoError(t, err)
 		require.Empty(t, list.Outputs)
+		backup, err = f.client.Backup(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, backup.OmittedOutputs)
 	})
 }
 

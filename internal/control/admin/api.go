@@ -204,6 +204,7 @@ type Backup struct {
 	RevokedTokenHashes  map[string][]string      `json:"revoked_admin_token_hashes,omitempty"`
 	RevokedViewers      []metadata.RevokedViewer `json:"revoked_viewers,omitempty"`
 	RevokedCertificates []pki.Revocation         `json:"revoked_certificates,omitempty"`
+	OmittedOutputs      []OmittedOutput          `json:"omitted_outputs,omitempty"`
 	// PathwayWeights has those that an operator has set.
 	PathwayWeights metadata.PathwayWeights `json:"pathway_weights,omitempty"`
 	// HistoryID identifies the etcd cluster. A recovery changes it.
@@ -217,6 +218,8 @@ type RestoreResult struct {
 	RestoredCount int `json:"restored_count"`
 	// ExistingNames lists the channels that were left unchanged because they exist.
 	ExistingNames []string `json:"existing_names"`
+	// MissingOutputs lists those of Backup.OmittedOutputs that their channels lack.
+	MissingOutputs []OmittedOutput `json:"missing_outputs,omitempty"`
 }
 
 // Event is the body of a webhook.

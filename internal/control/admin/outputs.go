@@ -45,6 +45,15 @@ type Output struct {
 	IsPending bool `json:"pending,omitempty"`
 }
 
+// OmittedOutput describes an output that a backup cannot restore, because no response has its key.
+type OmittedOutput struct {
+	ChannelName string `json:"channel"`
+	ID          string `json:"id"`
+	// URL has only the scheme, the host and the port.
+	URL  string `json:"url"`
+	Rung string `json:"rung,omitempty"`
+}
+
 // OutputList is the response of GET /v1/channels/{name}/outputs.
 type OutputList struct {
 	Outputs []Output `json:"outputs"`
