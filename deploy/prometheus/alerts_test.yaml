@@ -237,3 +237,32 @@ tests:
         exp_samples:
           - { value: 1, labels: 'ALERTS{alertname="VaselkaCDNSilent",alertstate="firing",cdn="silent",severity="page"}' }
           - { value: 1, labels: 'ALERTS{alertname="VaselkaCDNDealReachLow",alertstate="firing",cdn="late",severity="warning"}' }
+
+  - name: an origin's spool warns only if no archiver empties it
+    interval: 1m
+    input_series:
+      - { series: 'vaselka_origin_spool_bytes{instance="o1"}', values: 0 500 0 0 0+500x4 0 }
+      - { series: 'vaselka_origin_spool_bytes{instance="o2"}', values: 0x9 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 3m, exp_samples: [] }
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 6m, exp_samples: [] }
+      - expr: ALERTS
+        eval_time: 8m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaOriginsAwaitArchivers",alertstate="firing",severity="warning"}' }
+      - { expr: ALERTS, eval_time: 9m, exp_samples: [] }
+
+  - name: outputs page only if at least five fail, and more than are live, however many control nodes count them
+    interval: 1m
+    input_series:
+      - { series: 'vaselka_cluster_outputs{instance="c1",state="failing"}', values: 4x3 20x3 20x3 }
+      - { series: 'vaselka_cluster_outputs{instance="c2",state="failing"}', values: 4x3 20x3 20x3 }
+      - { series: 'vaselka_cluster_outputs{instance="c1",state="live"}', values: 0x3 30x3 10x3 }
+      - { series: 'vaselka_cluster_outputs{instance="c2",state="live"}', values: 0x3 30x3 10x3 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 3m, exp_samples: [] }
+      - { expr: ALERTS, eval_time: 7m, exp_samples: [] }
+      - expr: ALERTS
+        eval_time: 11m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaOutputsFailing",alertstate="firing",severity="page"}' }
