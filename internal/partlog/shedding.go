@@ -291,13 +291,13 @@ func (w *Writer) mayOmitRound() bool {
 		!slices.ContainsFunc(w.followers, func(f *follower) bool { return f.confirmed.Round < w.round })
 }
 
-// offerChannels offers the first of channels, up to share of the node's writers, to the peers that have spare CPU time, such as those of a zone that
+// offerChannels offers the first of channels, up to share of the node's writers, to the monitored peers that have spare CPU time, such as those of a zone that
 // has returned. A peer that has not loaded a channel's state takes the next offer.
 func (n *Node) offerChannels(channels []*channel, share float64) {
 	idle := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool {
 		// The numbers of writers say nothing about CPU time, since this node may have less of it than its peers.
 		isFull := p.load.WriterCount >= n.load.WriterCount && p.load.WriterCount*copyCount >= p.capacity
-		return !p.isRegistered || !n.isResponsive(p) || p.health != HealthGood || p.queueDelay > 0 || isFull
+		return !p.isRegistered || !p.isMonitored || !n.isResponsive(p) || p.health != HealthGood || p.queueDelay > 0 || isFull
 	})
 	for _, c := range channels[:min(len(channels), maxBusyTakeoverCount*len(idle), calculateShare(share, n.load.WriterCount))] {
 		if w := c.writer; c.takeover == nil && !c.state.IsClosing && n.areStatesFresh() {
