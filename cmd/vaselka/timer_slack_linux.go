@@ -29,10 +29,22 @@ func init() {
 	if len(os.Args) < 2 || !slices.Contains(rolesWithTimerSlack, topology.Role(os.Args[1])) || readTimerSlack() != defaultTimerSlack {
 		return
 	}
-	path, err := os.Executable()
-	if err == nil && unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) == nil && readTimerSlack() == timerSlack {
-		_ = unix.Exec(path, os.Args, os.Environ())
+	var descriptorLimit unix.Rlimit
+	path, err := findExecutable()
+	if err != nil || unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit) != nil {
+		return
 	}
+	if setTimerSlack(timerSlack); readTimerSlack() == timerSlack {
+		_ = unix.Exec(path, os.Args, os.Environ())
+		// Exec has restored the soft RLIMIT_NOFILE from before the runtime raised it, which is usually 1,024.
+		_ = unix.Setrlimit(unix.RLIMIT_NOFILE, &descriptorLimit)
+		setTimerSlack(defaultTimerSlack)
+	}
+}
+
+// setTimerSlack affects the calling thread. The kernel ignores it for a real-time thread.
+func setTimerSlack(slack time.Duration) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
 }
 
 func readTimerSlack() time.Duration {
