@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/e2e/harness"
+	"vaselka/internal/control/admin"
 )
 
 // upRun is a running `vaselka up`, and the fields of its cluster.json that users may rely on.
@@ -114,6 +115,24 @@ func TestUp(t *testing.T) {
 			harness.WaitUntil(t, node.Name+" to exit with its killed parent", func() bool { return !isAnswering(node.URL) })
 		}
 	}
+}
+
+//ci:extended it starts 29 nodes twice
+func TestUpResumesARegionThatAnEarlierRunDrained(t *testing.T) {
+	workingDirectory := t.TempDir()
+	dataDirectory := filepath.Join(workingDirectory, "vaselka-data")
+	first := startUp(t, harness.ExecutablePath, workingDirectory, "--regions=2", "--channels=0")
+	client := admin.NewClient(first.AdminToken)
+	client.URLs = []string{first.AdminURL}
+	harness.WaitUntil(t, "the acceptance of the drain", func() bool {
+		_, err := client.SetRegionDrained(t.Context(), "region-1", true) // It needs the reports of the other region's nodes.
+		return err == nil
+	})
+	require.NoError(t, first.command.Process.Signal(os.Interrupt))
+	require.NoError(t, first.command.Wait())
+
+	startUp(t, harness.ExecutablePath, workingDirectory, "--regions=2", "--channels=0")
+	assert.Regexp(t, `region-1 +in service`, harness.RunVaselka(t, "region", "list", "--data-dir", dataDirectory))
 }
 
 func TestUpTurnsOnTokensAndWebhooks(t *testing.T) {

@@ -167,6 +167,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 			return err
 		}
 	}
+	defer c.startResumingRegions(ctx)()
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, node := range c.Nodes {
 		group.Go(func() error { return node.WaitUntilHealthy(groupContext) })
