@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-
 	"os"
 	"os/signal"
 	"syscall"
@@ -43,7 +42,12 @@ SIGTERM hands the node's work to other nodes before it exits. SIGHUP reloads its
 		if err := process.Run(command.Context()); !errors.Is(err, node.ErrRegionDrained) {
 			return err
 		}
-		return restartProcess()
+		select {
+		case <-command.Context().Done(): // The new process would not know of a SIGTERM that arrived while Run closed its files.
+			return nil
+		default:
+			return restartProcess()
+		}
 	}
 	return command
 }

@@ -5,7 +5,10 @@ package host
 import (
 	"context"
 	"fmt"
+	"net"
+	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -126,9 +129,23 @@ func TestRegionIsDrainedAndResumed(t *testing.T) {
 	require.NoError(t, rtmpHost.Command.Process.Signal(syscall.SIGINT))
 	waitForHomeRegion(t, cluster, "the end of the drain", func(region admin.Region) bool { return region.NodeCount == 0 })
 	assert.Regexp(t, `region-1 +drained`, runRegionCommand(t, cluster, "list"))
+	hostNodes := []*launcher.Node{cluster.FindNode("ingest-1"), cluster.FindNode("origin-1")}
+	for _, node := range hostNodes {
+		harness.WaitUntil(t, "the restart of "+node.Name, func() bool {
+			_, err := launcher.FetchBody(t.Context(), http.DefaultClient, node.URL+"/healthz")
+			return err != nil && strings.Contains(err.Error(), "region resume")
+		})
+		_, err := net.Dial("tcp", node.IngestAddress)
+		require.ErrorIs(t, err, syscall.ECONNREFUSED, "an encoder must try its next address instead of %s", node.Name)
+	}
 
 	runRegionCommand(t, cluster, "resume", homeRegion)
 	waitForHomeRegion(t, cluster, "the return of the nodes", func(region admin.Region) bool { return region.NodeCount == 5 && !region.IsDrained })
+	for _, node := range hostNodes {
+		require.NoError(t, node.WaitUntilHealthy(t.Context()))
+	}
+	resumed, _ := startRTMPShow(t, cluster, "resumed")
+	resumed.WaitForParts(t, 1)
 	assert.Contains(t, harness.RunChannelCommand(t, cluster, "set", "native", "--region", homeRegion), "region "+homeRegion)
 	waitForRegion(t, native, func(region string) bool { return region == homeRegion })
 }

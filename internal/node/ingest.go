@@ -208,6 +208,12 @@ func (p *ingestPort) addServer(node *Node, config ingest.Config) (*ingest.Server
 	}
 	config.Self, config.Directory, config.PeerDialer = node.self, node.directory, node.peerDialer
 	config.IsTLSRequired, config.MaxChannelBitrate, config.Logger = p.requiresTLS(), int(p.maxChannelMbps)*1e6, node.logger
+	// An encoder would wait in the accept queue for the whole drain of a region, instead of trying its next address.
+	node.closeIngestPort = func() { _ = listener.Close() }
+	node.reopenIngestPort = func() (err error) {
+		listener, err = node.listen("ingest-listen", p.listen)
+		return err
+	}
 	server := ingest.NewServer(config)
 	node.statusSources = append(node.statusSources, server)
 	node.addTask(func(ctx context.Context) {

@@ -68,6 +68,7 @@ func newMux(endpoints httpserver.Endpoints) *http.ServeMux {
 
 var (
 	drainingResponse = frontend.NewError(http.StatusServiceUnavailable, "draining")
+	drainedResponse  = frontend.NewError(http.StatusServiceUnavailable, "drained: waiting for `vaselka region resume`")
 	startingResponse = frontend.NewError(http.StatusServiceUnavailable, "starting: waiting for etcd")
 	isolatedResponse = frontend.NewError(http.StatusServiceUnavailable, "isolated: an ingest node reaches no origin, or an etcd member no leader")
 	revokedResponse  = frontend.NewError(http.StatusServiceUnavailable, "revoked: the node needs a new certificate")
@@ -84,6 +85,8 @@ func (n *Node) serveHealth(_ *httpserver.Request, respond func(*httpserver.Respo
 		respond(drainingResponse)
 	case n.authorizer.CheckRevocation(n.authorizer.GetCertificate()) != nil:
 		respond(revokedResponse)
+	case n.isAwaitingRegion.Load():
+		respond(drainedResponse)
 	case !n.isReady.Load():
 		respond(startingResponse)
 	case n.isIsolated != nil && n.isIsolated():

@@ -83,6 +83,11 @@ type Node struct {
 
 	// regionDrains is nil, or delivers a request to drain the node's region.
 	regionDrains <-chan struct{}
+	// closeIngestPort and reopenIngestPort are nil, or enclose the wait for the end of that drain.
+	closeIngestPort  func()
+	reopenIngestPort func() error
+
+	isAwaitingRegion atomic.Bool
 
 	isDraining atomic.Bool
 	isReady    atomic.Bool

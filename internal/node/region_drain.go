@@ -34,19 +34,35 @@ func (n *Node) watchDrainedRegions() {
 		}
 	})
 	n.loadSteps = append(n.loadSteps, regions.WaitUntilLoaded, func(ctx context.Context) error {
-		logLimiter := rate.Sometimes{Interval: time.Minute}
-		waitUntil(ctx, func() bool {
+		for {
 			select {
 			case <-drained: // A node that has not registered has nothing to drain.
 			default:
 			}
-			if isDrained() {
-				logLimiter.Do(func() { n.logger.Info("the node's region is drained, so it waits for `vaselka region resume`") })
-				return false
+			if !isDrained() {
+				return nil
+			} else if err := n.waitForRegion(ctx, isDrained); err != nil {
+				return err
 			}
-			return true
-		})
-		return ctx.Err()
+		}
 	})
 	n.regionDrains = drained
+}
+
+// waitForRegion keeps the ingest port closed until isDrained returns false.
+func (n *Node) waitForRegion(ctx context.Context, isDrained func() bool) error {
+	if n.closeIngestPort != nil {
+		n.closeIngestPort()
+	}
+	n.isAwaitingRegion.Store(true)
+	defer n.isAwaitingRegion.Store(false)
+	logLimiter := rate.Sometimes{Interval: time.Minute}
+	isResumed := waitUntil(ctx, func() bool {
+		logLimiter.Do(func() { n.logger.Info("the node's region is drained, so it waits for `vaselka region resume`") })
+		return !isDrained()
+	})
+	if !isResumed || n.reopenIngestPort == nil {
+		return ctx.Err()
+	}
+	return n.reopenIngestPort() // After a failure the process restarts, and its setUp reports a port that is still in use.
 }
