@@ -73,6 +73,21 @@ func TestOnlyANodeThatIsCutOffIsIsolated(t *testing.T) {
 	}
 }
 
+func TestPendingHandshakesDelayTheIsolationToThirtySeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		monitor := &isolationMonitor{
+			listOrigins:     func() []topology.Node { return []topology.Node{{Zone: "0"}, {Zone: "1"}} },
+			dialOrigin:      func(context.Context, topology.Node) error { return context.DeadlineExceeded },
+			isOriginRunning: func(context.Context, topology.Node) (bool, error) { return false, errors.New("etcd does not answer") },
+		}
+		monitor.pendingHandshakeCount.Store(1)
+		changeTimes := make(chan time.Duration, 1)
+		go monitor.run(t.Context(), func(bool) { changeTimes <- time.Since(startTime) })
+		require.Equal(t, 30*time.Second, <-changeTimes)
+	})
+}
+
 func TestReportShowsIsolation(t *testing.T) {
 	for _, isIsolated := range []bool{false, true} {
 		var server Server

@@ -30,7 +30,7 @@ func (b *broadcast) inheritHostSession() {
 // recordSessionEnd ignores the end of an encoder that another one has replaced.
 func (b *broadcast) recordSessionEnd(encoderID uint64, cause media.SessionEndCause) {
 	if b.inheritHostSession(); b.hostSession.EncoderID == encoderID && b.hostSession.EndCause == "" {
-		b.logger.Info("session ended", "node", b.hostSession.NodeName, "cause", cause)
+		b.logger.Info("session ended", "host_node", b.hostSession.NodeName, "cause", cause)
 		session := b.hostSession
 		session.EndCause = cause
 		b.setHostSession(session)

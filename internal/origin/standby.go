@@ -37,7 +37,7 @@ func (b *broadcast) attachStandby(conn *native.EncoderConn, now time.Time) error
 	}
 	b.setStandby(standbySession{conn, standbyStream{answerTime: now}})
 	conn.StandBy(b.writer.BroadcastID())
-	b.logger.Info("encoder stands by", "node", hello.HostSession.NodeName, "is_backup", hello.IsBackup, "is_forwarded", conn.IsForwarded)
+	b.logger.Info("encoder stands by", "host_node", hello.HostSession.NodeName, "is_backup", hello.IsBackup, "is_forwarded", conn.IsForwarded)
 	return nil
 }
 
@@ -125,7 +125,7 @@ func (b *broadcast) switchToStandby(entry uint64) {
 		b.refuseStandby(native.GetRefusal(err))
 		return
 	}
-	b.logger.Warn("switching to the standby encoder", "node", hello.HostSession.NodeName, "is_backup", hello.IsBackup)
+	b.logger.Warn("switching to the standby encoder", "host_node", hello.HostSession.NodeName, "is_backup", hello.IsBackup)
 	b.service.metrics.switchCount.Inc()
 	b.setStandby(standbySession{})
 	date := hello.Date

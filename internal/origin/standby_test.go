@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/metadatatest"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/lab/load/encoder"
@@ -202,6 +203,28 @@ func TestThirdEncoderIsRefused(t *testing.T) {
 		require.NoError(t, backup.End(t.Context()), "a backup that stands by only leaves")
 		primary.waitUntilOnAir()
 		require.Nil(t, channel.getWriterReport().Standby)
+		require.Equal(t, []uint64{primary.session.ID}, channel.listPublishedSessions())
+	})
+}
+
+func TestStandbyWithARevokedKeyNeverTakesOver(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		channel := startCluster(t).createChannel(t)
+		primary := channel.startLiveHost(false, 0)
+		primary.waitUntilOnAir()
+		channel.streamKey = "backup"
+		channel.update(func(value *metadata.Channel) {
+			value.StreamKeys = append(value.StreamKeys, metadata.NewStreamKey(channel.streamKey))
+		})
+		time.Sleep(time.Second)
+		backup := channel.startLiveHost(true, 1)
+		backup.waitUntilStandingBy()
+
+		channel.update(func(value *metadata.Channel) { value.StreamKeys = value.StreamKeys[:1] })
+		backup.waitForRefusal(native.ReasonUnauthorized)
+		primary.stall(1200 * time.Millisecond)
+		primary.waitUntilOnAir()
 		require.Equal(t, []uint64{primary.session.ID}, channel.listPublishedSessions())
 	})
 }
