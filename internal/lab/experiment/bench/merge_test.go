@@ -228,6 +228,29 @@ func TestOnlyTheLateAnswersAroundAPauseAreExcluded(t *testing.T) {
 	require.Equal(t, []int{11, 11, 7}, []int{merged.ViolationCount, merged.LateAnswerCount, merged.PausedLateAnswerCount})
 }
 
+func TestLateAnswersThatWereReadBeforeAPauseAreNotExcluded(t *testing.T) {
+	root, result := t.TempDir(), newResult(0, 1, 0)
+	// The reading at 10 s precedes the pause, and shows 7 answers. That at 12 s shows 2.
+	late := usage.Measurement{Usage: usage.Usage{LateAnswerCount: 9}, Series: usage.Series{usage.MetricLateAnswers: {9: 7, 11: 2}}}
+	result.Nodes = map[string]NodeUsage{"paused": {Servers: []string{"edge:1"}, Measurement: late}}
+	recorder, err := history.NewRecorder(root, "bench")
+	require.NoError(t, err)
+	recorder.Record(history.Event{Fault: &history.Fault{ID: 1, UnreachableServers: []string{"edge:1"}}})
+	recorder.Record(history.Event{Fault: &history.Fault{ID: 1, IsEnd: true}})
+	require.NoError(t, recorder.Close())
+	var pauseTime history.Time
+	require.NoError(t, history.Read(root, func(_ int, event *history.Event) {
+		if event.Fault != nil && !event.Fault.IsEnd {
+			pauseTime = event.Time
+		}
+	}))
+	result.StartTime = time.UnixMicro(int64(pauseTime)).UTC().Add(-10500 * time.Millisecond)
+	require.NoError(t, result.writeFile(root))
+	merged, err := Merge(root)
+	require.NoError(t, err)
+	require.Equal(t, []int{7, 2}, []int{merged.LateAnswerCount, merged.PausedLateAnswerCount})
+}
+
 func TestRunIsValidWithFewViewersOnLateShards(t *testing.T) {
 	for lateSessionCount, isValid := range map[int]bool{5: true, 6: false} {
 		timely, late := newResult(0, 2, 0), newResult(1, 2, time.Second)

@@ -211,15 +211,15 @@ func (r *Report) describeCountedViolations() (descriptions []string) {
 	return descriptions
 }
 
-// excludePausedAnswers needs the verdict's faults. The reading that shows an answer can follow it by SampleSeconds, and
-// its growth is spread back to the last reading, which can precede the pause by as much.
+// excludePausedAnswers needs the verdict's faults. The reading that shows an answer can follow it by SampleSeconds.
+// A reading that precedes a pause shows none of its answers.
 func (r *Report) excludePausedAnswers() {
 	const margin = usage.SampleSeconds * time.Second
 	count := 0.0
 	for _, node := range r.nodes {
 		for second, value := range node.Series[usage.MetricLateAnswers] {
 			start := history.Time(r.StartTime.UnixMicro()).Add(time.Duration(second) * time.Second)
-			if value > 0 && r.Check.WasUnreachable(node.Servers, start.Add(-margin), start.Add(time.Second+margin)) {
+			if value > 0 && r.Check.WasUnreachable(node.Servers, start.Add(-margin), start.Add(time.Second)) {
 				count += value
 			}
 		}

@@ -42,9 +42,14 @@ func (s Series) add(name string, second int, value float64) {
 	s[name] = values
 }
 
-// addInterval spreads the growth between two readings evenly over the seconds [startSecond, endSecond).
+// addInterval spreads the growth between two readings evenly over the seconds [startSecond, endSecond). MetricLateAnswers grows
+// in the last of them, because a paused edge counts its late answers when it resumes.
 func (s Series) addInterval(startSecond, endSecond int, previous, current map[string]float64) {
 	for name, value := range current {
+		startSecond := startSecond
+		if name == MetricLateAnswers {
+			startSecond = max(startSecond, endSecond-1)
+		}
 		if name != MetricChannels {
 			value = (value - previous[name]) / float64(endSecond-startSecond)
 		}

@@ -10,6 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestSeriesAssignsLateAnswersToTheSecondBeforeTheirReading(t *testing.T) {
+	series := Series{}
+	series.addInterval(1, 5, map[string]float64{MetricLateAnswers: 2}, map[string]float64{MetricLateAnswers: 48})
+	require.Equal(t, []float64{0, 0, 0, 0, 46}, series[MetricLateAnswers])
+}
+
 func TestSeriesSpreadsCountersAndRepeatsGauges(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(writer, `# TYPE process_cpu_seconds_total counter
