@@ -152,12 +152,18 @@ func (c *channel) addFetch(record *media.Record, rungs media.RungSet) {
 	}
 }
 
-// removeFinishedFetches removes those whose payload has arrived, or whose record has left the window.
+// removeFinishedFetches removes the rungs that have arrived, and the fetches whose record has left the window. It must precede
+// an eviction, because a rung that stays in a sent fetch is never requested again.
 func (c *channel) removeFinishedFetches() {
-	c.fetches = slices.DeleteFunc(c.fetches, func(pending fetch) bool {
-		record := c.window.FindRecord(pending.position)
-		return record == nil || record.MissingRungs()&pending.rungs == 0
-	})
+	for index := range c.fetches {
+		pending := &c.fetches[index]
+		if record := c.window.FindRecord(pending.position); record != nil {
+			pending.rungs &= record.MissingRungs()
+		} else {
+			pending.rungs = 0
+		}
+	}
+	c.fetches = slices.DeleteFunc(c.fetches, func(pending fetch) bool { return pending.rungs == 0 })
 }
 
 // startBackfill puts the channel first in its parent's queue, because viewers may be waiting for its next payload.

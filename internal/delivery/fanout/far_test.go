@@ -342,3 +342,28 @@ func TestRequestForOldMediaFetchesOnlyItsSegmentOverAFarLink(t *testing.T) {
 	require.False(t, state.window.FindRecord(media.Position{Sequence: old, Part: 4}).MissingRungs().Contains(1))
 	require.True(t, state.window.FindRecord(media.Position{Sequence: old + 1}).MissingRungs().Contains(1))
 }
+
+func TestEvictedPayloadIsFetchedAgainAfterAnotherRungOfItsRecordWasLate(t *testing.T) {
+	s := newSimulator(t, 1, 3, map[topology.Role]int{topology.RoleOrigin: 3, topology.RoleRelay: 1, topology.RoleEdge: 1})
+	for _, origin := range s.listNodes(topology.RoleOrigin) {
+		origin.roundTrip = 170 * time.Millisecond
+	}
+	s.runFor(3 * time.Second)
+	edge := s.nodes["edge-000"]
+	edge.watchUpperRung(3 * time.Second)
+	state, relay := edge.channel(), s.nodes[edge.parentName()]
+	require.Equal(t, topology.RoleRelay, relay.tree.self.Role)
+	// The relay promises both rungs, and receives upperRung only after the edge has evicted lowestRung.
+	relay.channel().route.parent.link.(*simulatedConnection).lastArrivalAt[1][selectLane(upperRung, true)] = s.now + 8*time.Second
+	edge.watchUpperRung(time.Second)
+	position := state.window[len(state.window)-2].Position
+	require.Equal(t, upperRung, state.window.FindRecord(position).MissingRungs())
+	s.runFor(6 * time.Second)
+	require.Equal(t, lowestRung|upperRung, state.window.FindRecord(position).MissingRungs())
+
+	edge.tree.requestRungs(s.now, state, lowestRung, position)
+	s.runFor(media.PartTarget)
+	require.Equal(t, upperRung, state.window.FindRecord(position).MissingRungs())
+	s.runFor(2 * time.Second)
+	require.Zero(t, state.window.FindRecord(position).MissingRungs())
+}
