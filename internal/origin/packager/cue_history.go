@@ -134,13 +134,15 @@ func (h *commandHistory) checkOrder(cues cueList, pending pendingCue) error {
 	if command.Action != CueUpdate || index < 0 || !pending.requestTime.Before(h.startTime) {
 		return nil
 	}
-	knownIndex := slices.IndexFunc(cues, func(cue media.Cue) bool { return cue.ID == command.ID && cue.Revision == command.KnownRevision })
+	revisions := slices.DeleteFunc(slices.Clone(cues), func(cue media.Cue) bool { return cue.ID != command.ID || cue.Revision < command.KnownRevision })
+	// A revision that has left the records may have had any value.
+	isComplete := len(revisions) > 0 && len(revisions) == cues[index].Revision-command.KnownRevision+1
 	for _, change := range command.Attributes {
 		_, isOrdered := h.requestTimes[attributeKey{command.ID, change.Name}]
 		hasOtherValue := func(cue media.Cue) bool {
-			return cue.ID == command.ID && getAttributeValue(cue, change.Name) != getAttributeValue(cues[index], change.Name)
+			return getAttributeValue(cue, change.Name) != getAttributeValue(cues[index], change.Name)
 		}
-		wasChanged := command.KnownRevision != 0 && !isOrdered && (knownIndex < 0 || slices.ContainsFunc(cues[knownIndex:], hasOtherValue))
+		wasChanged := command.KnownRevision != 0 && !isOrdered && (!isComplete || slices.ContainsFunc(revisions, hasOtherValue))
 		wasRestated := !h.restatements.findElement(command.ID, change.Name).IsZero()
 		if wasChanged || wasRestated && change.Value != getAttributeValue(cues[index], change.Name) {
 			return fmt.Errorf("%w: another request set attribute %s of cue %q while the channel's writer changed", ErrCueOrderUnknown, change.Name, command.ID)

@@ -163,6 +163,21 @@ func TestNewWriterRefusesAnUpdateThatMayHaveBeenOvertaken(t *testing.T) {
 	require.NoError(t, sendUpdate("PRICE=15", 1, 0))
 }
 
+func TestNewWriterRefusesAnUpdateThatAnUnlistedRevisionMayHaveOvertaken(t *testing.T) {
+	s := startSimulatorWithCue(t, "PRICE=20")
+	_, err := s.packager.AddCueCommand(buildUpdate("PRICE=10"), s.now)
+	require.NoError(t, err)
+	require.Equal(t, 3, decideCommand(t, s, buildUpdate("PRICE=20")).Cues[0].Revision)
+	s.runFor(media.PartTarget)
+	require.Len(t, s.lastRecord().Cues, 2, "no frame had revision 2")
+	s.takeOver()
+	delayed := buildUpdate("PRICE=15")
+	delayed.KnownRevision, delayed.RequestAge = 1, 3*time.Second
+	require.ErrorIs(t, decideCommand(t, s, delayed).Err, packager.ErrCueOrderUnknown)
+	delayed.KnownRevision = 3
+	require.NoError(t, decideCommand(t, s, delayed).Err)
+}
+
 func TestNewWriterRefusesAnUpdateThatARestatedValueMayHaveOvertaken(t *testing.T) {
 	for _, later := range []packager.CueCommand{buildUpdate("PRICE=20"), buildUpdate("PRICE=20", "TITLE=Shirt")} {
 		s := startSimulatorWithCue(t, "PRICE=20")
