@@ -150,6 +150,12 @@ func TestOneStarvedOriginHandsItsChannelsToEquallyLoadedPeers(t *testing.T) {
 	}
 	require.Zero(t, c.node(0).CountSuspendedChannels())
 	require.Zero(t, c.node(0).load.WriterCount)
+	peerWriterCount := 0
+	for _, n := range c.nodes {
+		peerWriterCount += n.load.WriterCount
+		require.Zero(t, n.CountSuspendedChannels())
+	}
+	require.Equal(t, 6*20, peerWriterCount)
 }
 
 func TestBurstAtTheReturnOfAZoneSuspendsNoChannel(t *testing.T) {
