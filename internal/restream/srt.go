@@ -26,11 +26,16 @@ const (
 	// control, and would send a start's whole group of pictures at once.
 	srtPacingFactor, minSRTRate = 4, 2_500_000
 	srtBurstSize                = 32 * srtPayloadSize
+	// The library retransmits whatever a listener asks for, at once. That has a budget of the same rate, with this burst size in bytes.
+	srtRetransmissionBurstSize = 2 * minSRTRate
 	// srtStartTime keeps the clock reference, which precedes the decode times, above 0.
 	srtStartTime = media.Timescale
 )
 
-var errSRTClosed = errors.New("the SRT listener closed the connection, or stopped answering")
+var (
+	errSRTClosed          = errors.New("the SRT listener closed the connection, or stopped answering")
+	errSRTRetransmissions = errors.New("the SRT listener has requested retransmissions at over four times the bitrate")
+)
 
 type srtConnection struct {
 	ctx        context.Context
@@ -38,6 +43,9 @@ type srtConnection struct {
 	latency    time.Duration
 	pacer      *rate.Limiter
 	statistics gosrt.Statistics
+	// retransmissionBudget has been charged for chargedSize bytes.
+	retransmissionBudget *rate.Limiter
+	chargedSize          uint64
 	// muxer writes to buffer, with the audio of format.
 	buffer       bytes.Buffer
 	muxer        *mpegts.Writer
@@ -58,10 +66,20 @@ func startSRT(ctx context.Context, conn gosrt.Conn, target Target, fail context.
 		_, _ = io.Copy(io.Discard, conn) // Every end is a failure.
 		fail(errSRTClosed)
 	}()
-	return &srtConnection{ctx: ctx, conn: conn, latency: target.latency, pacer: rate.NewLimiter(minSRTRate, srtBurstSize)}
+	return &srtConnection{
+		ctx: ctx, conn: conn, latency: target.latency,
+		pacer: rate.NewLimiter(minSRTRate, srtBurstSize), retransmissionBudget: rate.NewLimiter(minSRTRate, srtRetransmissionBurstSize),
+	}
 }
 
 func (c *srtConnection) writePacket(next packet) (err error) {
+	// hasNewDrops updates the statistics before each record.
+	if size := c.statistics.Accumulated.ByteRetrans; size > c.chargedSize {
+		if !c.retransmissionBudget.AllowN(time.Now(), int(size-c.chargedSize)) {
+			return errSRTRetransmissions
+		}
+		c.chargedSize = size
+	}
 	if next.format != c.format {
 		if err := c.applyFormat(next.format); err != nil {
 			return err
@@ -97,6 +115,7 @@ func (c *srtConnection) writePacket(next packet) (err error) {
 func (c *srtConnection) applyFormat(format *streamFormat) error {
 	c.format = format
 	c.pacer.SetLimit(rate.Limit(max(srtPacingFactor*format.rung.Bitrate/8, minSRTRate)))
+	c.retransmissionBudget.SetLimit(c.pacer.Limit())
 	if format.audioConfig != nil {
 		codec := new(codecs.MPEG4Audio)
 		if err := codec.Unmarshal(format.audioConfig); err != nil {
