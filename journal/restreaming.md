@@ -45,5 +45,12 @@ One run on three shared cores, with ffmpeg as an RTMP and an SRT target. The tim
 
 ## What failed
 
+A relay that was cut off from the control nodes, but not from the writer, kept its outputs. A target that prefers the newer connection got 10 in 25 s from that relay and its successor, and a deleted
+output was still sent after its deletion had been confirmed. Stopping whenever etcd is silent would end all outputs with etcd's quorum. Each barrier now says whether the writer reaches etcd,
+and a relay stops once the writer has done so for a lease's duration longer than itself.
+
+The SRT library retransmits without pacing. A listener that reported all packets as lost every 20 ms made a relay send 205 Mbit/s for a rung of 5 Mbit/s, for as long as it liked.
+Retransmissions now have a budget, beyond which the connection fails.
+
 The first version took a keyframe with another SPS in band for the sign that a transcoder had not started the rung yet, and its unit test agreed. On a running cluster the target got 30 pictures of 72p before 240p,
 because such a rung has the lower rung's init section. The converter now compares the SPS's size with the ladder's.

@@ -71,7 +71,7 @@ func (r *originRole) setUp(node *Node) error {
 		MaxChannelBitrate: int(r.port.maxChannelMbps) * 1e6,
 		IdleTimeout:       r.idleTimeout, Logger: node.logger, Registerer: node.registry,
 	})
-	tree := node.addFanout(fanout.Config{Source: accessSource{logs, channels.Cached}, OnWatchedRungs: broadcasts.ObserveAudience, DirectEdgeLimit: r.directEdgeLimit})
+	tree := node.addFanout(fanout.Config{Source: accessSource{logs, channels.Cached, channels.IsCurrentForALease}, OnWatchedRungs: broadcasts.ObserveAudience, DirectEdgeLimit: r.directEdgeLimit})
 	if err := node.addOriginSpool(r.spoolMiB, archiver.OriginSpoolConfig{
 		Source: logs, ListChannels: tree.ListChannels, Watch: tree.Watch,
 		FindChannel: func(name string) archive.Channel { return describeChannel(channels.Cached(name)) },

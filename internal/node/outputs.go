@@ -42,6 +42,7 @@ func (n *Node) addOutputs(tree *fanout.Node, allowedNetworks []netip.Prefix) {
 	outputs := metadata.NewOutputs(n.etcd)
 	service := restream.NewService(n.ctx, restream.Config{
 		Self: n.self, Dialer: restream.NewDialer(allowedNetworks), Watch: tree.Watch, Logger: n.logger, Registerer: n.registry,
+		GetAssignmentTime: outputs.ConfirmationTime,
 		ConfirmAssignments: func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, outputHandoverTimeout)
 			defer cancel()

@@ -14,11 +14,15 @@ type accessSource struct {
 	fanout.Source
 	// findChannel reads the origin's cache of channels.
 	findChannel func(name string) metadata.Entry[metadata.Channel]
+	// hasEtcd reports whether that cache has been current for the duration of a node's lease.
+	hasEtcd func() bool
 }
 
 // Confirm implements fanout.Source. It reads the cache when a barrier passes, and so after that barrier has started.
 func (s accessSource) Confirm(channels []string, reply func(channel string, confirmation partlog.Confirmation)) {
+	lacksEtcd := !s.hasEtcd()
 	s.Source.Confirm(channels, func(channel string, confirmation partlog.Confirmation) {
+		confirmation.WriterLacksEtcd = lacksEtcd
 		if confirmation.ChannelID != 0 {
 			entry := s.findChannel(channel)
 			if confirmation.IsDeleted = entry.Value.ID != confirmation.ChannelID; !confirmation.IsDeleted {

@@ -44,6 +44,8 @@ type Confirmation struct {
 	// IsTakenDown and RevocationID are the channel's suspension by a moderator and the state of its revoked viewers, from that cache too.
 	IsTakenDown  bool
 	RevocationID uint64
+	// WriterLacksEtcd reports that this cache has been stale within the duration of a node's lease.
+	WriterLacksEtcd bool
 	// Writer is a node name, if Status is BarrierMoved. The tree also sets it with BarrierConfirmed, to tell an edge
 	// that the writer has room for a direct subscription.
 	Writer string
@@ -64,4 +66,5 @@ func (c *Confirmation) VisitFields(f *codec.Fields) {
 	f.Duration(11, &c.QueueDelay, time.Millisecond)
 	f.Bool(14, &c.IsTakenDown)
 	codec.Uint(f, 15, &c.RevocationID)
+	f.Bool(16, &c.WriterLacksEtcd)
 }

@@ -24,6 +24,10 @@ import (
 // handoverDelay lets the previous connection of an output close first, because a target refuses a second one with its key.
 const handoverDelay = 300 * time.Millisecond
 
+// isolationTimeout is the duration of a node's lease. A relay that has lacked etcd for that much longer than the writer is cut off.
+// Its outputs have moved, and may have been deleted. Without a quorum the writer lacks etcd too, and the outputs continue.
+const isolationTimeout = 6 * time.Second
+
 // Config holds the dependencies of a Service.
 type Config struct {
 	Self   topology.Node
@@ -33,8 +37,10 @@ type Config struct {
 	// ConfirmAssignments returns once SetOutputs has had every earlier change, or etcd has not answered in time. A relay that resumes
 	// from a pause would otherwise displace its successor's connection.
 	ConfirmAssignments func(context.Context)
-	Logger             *slog.Logger
-	Registerer         prometheus.Registerer
+	// GetAssignmentTime returns the time up to which SetOutputs has had every change. It must not block.
+	GetAssignmentTime func() time.Time
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 type metrics struct {
@@ -122,6 +128,8 @@ type channel struct {
 	// outputs is keyed by ID, and guarded by Service.mutex.
 	outputs map[string]*output
 	view    atomic.Pointer[sharedView]
+	// writerEtcdTime is when the writer was last known to reach etcd. It belongs to publishView.
+	writerEtcdTime time.Time
 }
 
 // sharedView is immutable. Its window is empty unless the channel may be sent.
@@ -129,7 +137,7 @@ type sharedView struct {
 	fanout.View
 	// replaced is closed when there is a newer view.
 	replaced chan struct{}
-	// isOffAir reports that the channel is suspended, deleted or absent. untilOffAir ends as soon as it is.
+	// isOffAir reports that the channel is suspended, deleted or absent, or this relay cut off from etcd. untilOffAir ends as soon as it is.
 	isOffAir    bool
 	untilOffAir context.Context
 	takeOffAir  context.CancelFunc
@@ -148,7 +156,11 @@ func (c *channel) loadView() *sharedView { return c.view.Load() }
 // publishView does not block. Its calls do not overlap.
 func (c *channel) publishView(view fanout.View) {
 	previous, next := c.loadView(), &sharedView{replaced: make(chan struct{})}
-	if next.isOffAir = view.IsAbsent || view.IsTakenDown || view.IsDeleted; !next.isOffAir && view.ChannelID == c.id {
+	if !view.WriterLacksEtcd && view.ConfirmedAt.After(c.writerEtcdTime) && len(view.Window) > 0 {
+		c.writerEtcdTime = view.ConfirmedAt
+	}
+	isIsolated := !c.writerEtcdTime.IsZero() && c.writerEtcdTime.Sub(c.GetAssignmentTime()) > isolationTimeout
+	if next.isOffAir = view.IsAbsent || view.IsTakenDown || view.IsDeleted || isIsolated; !next.isOffAir && view.ChannelID == c.id {
 		next.View = view
 	}
 	if previous == nil || previous.ChannelID == 0 {

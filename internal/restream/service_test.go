@@ -1,6 +1,7 @@
 package restream
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -58,7 +59,9 @@ type testRelay struct {
 	view          fanout.View
 	onChange      func(fanout.View)
 	demandedRungs media.RungSet
-	sessions      map[string][]*testSession
+	// etcdLossTime is zero while the relay reaches etcd.
+	etcdLossTime time.Time
+	sessions     map[string][]*testSession
 	// readDelays has the time that a server takes for each frame.
 	readDelays map[string]time.Duration
 }
@@ -73,6 +76,7 @@ func runRelay(t *testing.T, test func(*testRelay)) {
 		}
 		r.service = NewService(t.Context(), Config{
 			Self: topology.Node{Name: "relay"}, ConfirmAssignments: func(context.Context) {}, Logger: slog.New(slog.DiscardHandler),
+			GetAssignmentTime: func() time.Time { return cmp.Or(r.etcdLossTime, time.Now()) }, // changeView holds the mutex.
 			Watch: func(_ string, onChange func(fanout.View)) func() {
 				r.changeView(func(*fanout.View) { r.onChange = onChange })
 				return func() {}
@@ -189,6 +193,7 @@ func (r *testRelay) publishRecord(kind media.Kind) {
 	r.next.Index, r.next.Position, r.next.MediaTime = record.Index+1, record.NextPosition(), record.MediaTime+record.Duration
 	r.changeView(func(view *fanout.View) {
 		view.Window = append(slices.Clone(view.Window[max(len(view.Window)-windowLength, 0):]), record)
+		view.ConfirmedAt = time.Now()
 	})
 	time.Sleep(media.TicksToDuration(record.Duration))
 }
@@ -286,6 +291,30 @@ func TestSuspensionDropsWhatALaggingTargetHasNotRead(t *testing.T) {
 		require.True(t, session.isClosed)
 		require.LessOrEqual(t, len(session.pictures), pictureCount+1)
 		require.Equal(t, status.OutputIdle, r.getHealth("slow").State)
+	})
+}
+
+func TestRelayWithoutEtcdStopsOnlyIfTheWriterHasIt(t *testing.T) {
+	runRelay(t, func(r *testRelay) {
+		setWriterLacksEtcd := func(lacksEtcd bool) { r.changeView(func(view *fanout.View) { view.WriterLacksEtcd = lacksEtcd }) }
+		r.assignOutputs("first")
+		r.broadcastSeconds(2)
+		r.update(func() { r.etcdLossTime = time.Now() })
+		r.broadcastSeconds(4)
+		setWriterLacksEtcd(true)
+		r.broadcastSeconds(60)
+		require.False(t, r.getOnlySession("first").isClosed, "etcd has no quorum")
+
+		setWriterLacksEtcd(false)
+		r.broadcastSeconds(1)
+		require.True(t, r.getOnlySession("first").isClosed, "only the relay lacks etcd")
+		setWriterLacksEtcd(true)
+		r.broadcastSeconds(30)
+		require.True(t, r.getOnlySession("first").isClosed)
+
+		r.update(func() { r.etcdLossTime = time.Time{} })
+		r.broadcastSeconds(2)
+		require.Equal(t, status.OutputLive, r.getHealth("first").State)
 	})
 }
 

@@ -115,6 +115,9 @@ func (c *cache[T]) WaitUntilConfirmed(ctx context.Context) error {
 // IsCurrent reports whether the cache reflects every write that completed more than 3 s ago.
 func (c *cache[T]) IsCurrent() bool { return time.Since(c.ConfirmationTime()) < stalenessLimit }
 
+// IsCurrentForALease reports whether IsCurrent has been true for so long that a node without etcd has lost its registration.
+func (c *cache[T]) IsCurrentForALease() bool { return c.currentDuration() >= leaseDuration }
+
 // currentDuration returns how long IsCurrent has been true without interruption.
 func (c *cache[T]) currentDuration() time.Duration {
 	c.mutex.RLock()

@@ -187,6 +187,7 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 			state.notifyWatchers()
 		}
 		state.id, state.firstSequence = confirmation.ChannelID, confirmation.ChannelFirstSequence
+		state.writerLacksEtcd = confirmation.WriterLacksEtcd
 		isAccessChanged := state.updateAccess(confirmation)
 		if confirmation.IsUnlisted {
 			state.unlistedEnd = confirmation.Position

@@ -190,7 +190,7 @@ func (n *Node) buildView(state *channel) View {
 	view.ChannelID, view.IsAbsent, view.IsSuspended = state.id, state.isAbsent, state.isSuspended
 	view.UpstreamDelay = state.upstream.getEstimate()
 	view.RequiresToken, view.IsDeleted = state.requiresToken, state.isDeleted
-	view.IsTakenDown, view.RevocationID = state.isTakenDown, state.revocationID
+	view.IsTakenDown, view.RevocationID, view.WriterLacksEtcd = state.isTakenDown, state.revocationID, state.writerLacksEtcd
 	view.ShedRungs = state.getShedRungs()
 	// Only a barrier tells whose records an early subscription has delivered, and who may see them.
 	if !state.isAbsent && (state.resultStart > 0 || n.tree.isRoot()) {

@@ -74,6 +74,7 @@ type channel struct {
 	// These are from that barrier too, and so are no older than confirmedAt.
 	requiresToken, isDeleted, isTakenDown bool
 	revocationID                          uint64
+	writerLacksEtcd                       bool
 	// resultStart is the start of the newest barrier that passed, and isBroadcasting whether it found the channel.
 	resultStart    time.Duration
 	isBroadcasting bool

@@ -25,6 +25,7 @@ type View struct {
 	// These are those of a partlog.Confirmation that is no older than ConfirmedAt.
 	RequiresToken, IsDeleted, IsTakenDown bool
 	RevocationID                          uint64
+	WriterLacksEtcd                       bool
 	// IsSuspended reports that the channel's writer takes no frames because it lacks CPU time.
 	IsSuspended bool
 	// ShedRungs are the upper rungs that a far link on the path cannot carry in time. An edge must not list them.
