@@ -129,6 +129,7 @@ func TestClipsAndReplayFollowTheShowClosely(t *testing.T) {
 	assert.Less(t, time.Since(endTime), 3*time.Second)
 }
 
+//ci:extended the players must show a frame of each last half second
 func TestStockPlayersFollowARecordingThatGrowsAndEnds(t *testing.T) {
 	t.Parallel()
 	s := startShow(t)

@@ -254,6 +254,29 @@ func TestChangedRetentionAppliesAndOutlastsTheChannel(t *testing.T) {
 	})
 }
 
+func TestTwoDueReviewsThinARecordingOnce(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.startNodes(c.nodes...)
+		c.broadcastFor(10 * time.Second)
+		c.endBroadcast()
+		time.Sleep(time.Minute)
+		c.nodes[0].kill()
+		c.update(func() { c.channel.Settings.ThinningSeconds = 1 })
+		for age := range int64(2) {
+			require.NoError(t, archive.New(c.store).ScheduleReview(t.Context(), archive.Review{ID: testID, DueSeconds: time.Now().Unix() - age}))
+		}
+		c.startNodes(c.nodes...)
+		time.Sleep(time.Minute)
+		require.True(t, c.readRecording().IsThinned)
+		objectCount := 0
+		for _, err := range c.store.List(t.Context(), "v1/objects/"+testID.String()+"/", "") {
+			require.NoError(t, err)
+			objectCount++
+		}
+		require.Equal(t, 1, objectCount)
+	})
+}
+
 func TestBroadcastThatVanishesIsMarkedAsInterrupted(t *testing.T) {
 	runCluster(t, 2, func(c *testCluster) {
 		c.startNodes(c.nodes...)

@@ -78,14 +78,17 @@ func (j *janitor) runPass(ctx context.Context) error {
 	if !j.startListing(now) {
 		return group.Wait()
 	}
+	// Of two concurrent reviews of one recording, the one that loses the root's swap would leave its thinned copy in the store.
+	isStarted := map[archive.RecordingID]bool{}
 	for review, err := range j.Archive.ListDueReviews(ctx, now.Add(listingInterval)) {
 		switch {
 		case err != nil:
 			return errors.Join(err, group.Wait())
 		case !j.assignments.isJanitor(review.ID.ChannelID):
-		case review.DueSeconds > now.Unix():
+		case review.DueSeconds > now.Unix(), isStarted[review.ID]:
 			j.expectReview(review)
 		default:
+			isStarted[review.ID] = true
 			group.Go(func() error { return j.reviewRecording(ctx, review) })
 		}
 	}
