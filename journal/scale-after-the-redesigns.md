@@ -49,3 +49,18 @@ The second row's half is not the same shortage: `0e54f5dc` needs more CPU time, 
 so a handover's own work stops the origin for up to 2 s, and its encoder waits that long. That cost remains.
 
 The edges' share of the difference on nine machines is not explained, and the comparison has not been repeated.
+
+## Second answer
+
+`d5d69812`, which has that change and a new admission, alternated twice more with `219071b` on nine new machines, with `1m-tls`. Only the first run was valid.
+
+| Run | Deal reach | Worst second | kbit/s | Late answers | The two worst machines: stolen share, reach |
+|---|--:|--:|--:|--:|---|
+| `219071b` | 94.3% | 93.0% | 2,408 | 966 | 25%, 94.1%; 20%, 94.4% |
+| New | 91.8% | 85.2% | 2,376 | 27,299 | 55%, 89.8%; 33%, 79.6% |
+| `219071b` | 94.0% | 88.2% | 2,119 | 4,999 | 48%, 93.4%; 46%, 92.1% |
+| New | 92.1% | 85.3% | 2,353 | 13,741 | 53%, 71.5%; 35%, 92.3% |
+
+The new code lost no frame now, and its origins used 22% less CPU time. **It still had less deal reach, in all four pairs.** Machines that kept their CPU time had up to 1.8 points less, at a higher bitrate, and most of the
+loss was on those that lost a third or more. Their edges refused more viewers and answered late more often. Three untested guesses: the handshake threads' lower priority starves them there, the
+admission keeps too much bitrate, or the 1 ms of timer slack adds up. An edge that is stopped for half of the time on one machine should show which.
