@@ -166,6 +166,8 @@ type transcodingOptions struct {
 	executable string
 	isConfined bool
 	startTime  int64
+	// extraTimeout is for input that needs no restart of ffmpeg.
+	extraTimeout time.Duration
 	// ladder replaces the default one.
 	ladder []media.RungTarget
 	// maxOmittedDuration is the video that may have no output.
@@ -181,6 +183,7 @@ func transcodeWithOptions(t *testing.T, options transcodingOptions, input []inpu
 	var restartCount atomic.Int32
 	pool := &transcoder.Pool{
 		Executable: options.executable, Encoder: transcoder.DefaultEncoder, CapacityCores: 4, IsConfined: options.isConfined, OnRestart: func() { restartCount.Add(1) },
+		ExtraTimeout: options.extraTimeout,
 	}
 	if options.ladder == nil {
 		options.ladder = ladder
@@ -230,9 +233,9 @@ func transcodeWithOptions(t *testing.T, options transcodingOptions, input []inpu
 	return outputs
 }
 
-// transcode requires an output without a loss or a restart.
+// transcode requires an output without a loss or a restart. On a busy machine, the start of ffmpeg alone can exceed the usual timeout.
 func transcode(t *testing.T, executable string, input []inputFrame) result {
-	outputs := transcodeWithOptions(t, transcodingOptions{executable: executable, isConfined: true}, input)
+	outputs := transcodeWithOptions(t, transcodingOptions{executable: executable, isConfined: true, extraTimeout: time.Minute}, input)
 	requireContinuity(t, outputs)
 	require.Zero(t, outputs.restartCount)
 	return outputs

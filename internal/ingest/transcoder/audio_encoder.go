@@ -80,7 +80,7 @@ func (e *audioEncoder) finish() {
 		return
 	}
 	e.closeInput()
-	defer time.AfterFunc(progressTimeout, e.stop).Stop()
+	defer time.AfterFunc(e.getTimeout(), e.stop).Stop()
 	<-e.isCollected
 	e.stop()
 }

@@ -149,7 +149,7 @@ func (d *decoder) readPicture(awaitedID int64) error {
 	samples := d.freeBuffers[len(d.freeBuffers)-1]
 	for size := 0; size < len(samples); {
 		writtenID := min(d.writtenID.Load(), awaitedID-1)
-		_ = d.outputs[samplesOutput].SetReadDeadline(time.Now().Add(progressTimeout)) // The read reports a closed file.
+		_ = d.outputs[samplesOutput].SetReadDeadline(time.Now().Add(d.getTimeout())) // The read reports a closed file.
 		readSize, err := io.ReadFull(d.outputs[samplesOutput], samples[size:])
 		if size += readSize; errors.Is(err, os.ErrDeadlineExceeded) && min(d.writtenID.Load(), awaitedID-1) == writtenID {
 			return d.explainTimeout(err)
@@ -167,7 +167,7 @@ func (d *decoder) readPicture(awaitedID int64) error {
 
 func (d *decoder) readPictureID() (int64, error) {
 	const presentationTimeField = 2
-	_ = d.outputs[timesOutput].SetReadDeadline(time.Now().Add(progressTimeout)) // Scan reports a closed file.
+	_ = d.outputs[timesOutput].SetReadDeadline(time.Now().Add(d.getTimeout())) // Scan reports a closed file.
 	for d.times.Scan() {
 		if fields := strings.Split(d.times.Text(), ","); len(fields) > presentationTimeField && !strings.HasPrefix(fields[0], "#") {
 			packetTime, err := strconv.ParseInt(strings.TrimSpace(fields[presentationTimeField]), 10, 64)

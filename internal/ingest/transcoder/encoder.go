@@ -88,7 +88,7 @@ func (e *encoder) encodeFrame(frame *frameCommand, samples []byte, keyframes *pa
 		return e.write(buildBlockHeader(packetTime, true, len(samples)), samples)
 	case <-e.isCollected:
 		return e.explainError(io.EOF)
-	case <-time.After(progressTimeout):
+	case <-time.After(e.getTimeout()):
 		return e.explainError(os.ErrDeadlineExceeded)
 	}
 }
@@ -97,7 +97,7 @@ func (e *encoder) encodeFrame(frame *frameCommand, samples []byte, keyframes *pa
 func (e *encoder) finish() error {
 	e.closeInput()
 	close(e.pending)
-	defer time.AfterFunc(progressTimeout, func() { e.group.fail(e.explainError(os.ErrDeadlineExceeded)) }).Stop()
+	defer time.AfterFunc(e.getTimeout(), func() { e.group.fail(e.explainError(os.ErrDeadlineExceeded)) }).Stop()
 	<-e.isCollected
 	<-e.hasEnded
 	e.stop()

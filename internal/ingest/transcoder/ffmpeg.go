@@ -108,9 +108,11 @@ func (p *process) closeInput() {
 	_ = p.input.Close() // A second call fails harmlessly.
 }
 
-// write returns an error if the process does not take all chunks within progressTimeout.
+func (p *process) getTimeout() time.Duration { return progressTimeout + p.group.pool.ExtraTimeout }
+
+// write returns an error if the process does not take all chunks within its timeout.
 func (p *process) write(chunks ...[]byte) error {
-	_ = p.input.SetWriteDeadline(time.Now().Add(progressTimeout)) // Write reports a closed file.
+	_ = p.input.SetWriteDeadline(time.Now().Add(p.getTimeout())) // Write reports a closed file.
 	for _, chunk := range chunks {
 		if _, err := p.input.Write(chunk); err != nil {
 			return p.explainError(err)
@@ -124,7 +126,7 @@ func (p *process) explainError(err error) error {
 	if !errors.Is(err, os.ErrDeadlineExceeded) && !wait.Sleep(p.group.ctx, progressTimeout) {
 		return context.Cause(p.group.ctx)
 	}
-	return fmt.Errorf("ffmpeg: the %s has made no progress for %v", p.name, progressTimeout)
+	return fmt.Errorf("ffmpeg: the %s has made no progress for %v", p.name, p.getTimeout())
 }
 
 // measureUsage leaves the reservation at its estimate on a system without /proc.

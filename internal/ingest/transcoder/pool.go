@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"time"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
@@ -34,6 +35,8 @@ type Pool struct {
 	CapacityCores float64
 	// IsConfined denies ffmpeg the node's files and the network, and limits its memory.
 	IsConfined bool
+	// ExtraTimeout lengthens the waits for ffmpeg. It suits input that waits for the output instead of arriving in real time.
+	ExtraTimeout time.Duration
 	// OnRestart is called each time that an ffmpeg process is replaced after a failure.
 	OnRestart func()
 	// OnEncoded, if set, is called for each frame that this node encodes, with the name of its effort.

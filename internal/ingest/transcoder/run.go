@@ -61,7 +61,7 @@ func (t *Transcoder) sendCommands(now time.Time) {
 	if r.isClosed = r.needsNextJob || t.isInputClosed; r.isClosed {
 		close(r.commands)
 	}
-	if oldest := t.findDueFrame(); oldest != nil && (now.Sub(oldest.planTime) > maxBacklogAge || r.hasFrame && r.passedPictureID < t.video.firstPictureID-1) {
+	if oldest := t.findDueFrame(); oldest != nil && (now.Sub(oldest.planTime) > maxBacklogAge+t.config.Pool.ExtraTimeout || r.hasFrame && r.passedPictureID < t.video.firstPictureID-1) {
 		r.stop(errBehind)
 	}
 }

@@ -286,7 +286,7 @@ func (t *Transcoder) CloseInput() {
 	t.isInputClosed = true
 	t.video.finish(t.audio.endTime, time.Now())
 	t.sendCommands(time.Now())
-	time.AfterFunc(closeTimeout, func() { t.cancel(io.EOF) })
+	time.AfterFunc(closeTimeout+t.config.Pool.ExtraTimeout, func() { t.cancel(io.EOF) })
 }
 
 // Close kills ffmpeg, and returns once its capacity is free.
