@@ -38,9 +38,9 @@ func TestIngestRole(t *testing.T) {
 	}
 }
 
-func testTranscoding(t *testing.T, cluster *launcher.Cluster) {
+// startTranscodedHosts publishes to ingest-1 over each protocol.
+func startTranscodedHosts(t *testing.T, cluster *launcher.Cluster) (channels []*harness.RecordedChannel) {
 	const hevcOptions = " -c:v libx265 -x265-params log-level=0:pools=1"
-	var channels []*harness.RecordedChannel
 	for protocol, options := range map[string]string{
 		"rtmp": " -x264-params open-gop=1:keyint=45", "rtmps": " -bf 0 -x264-params intra-refresh=1:keyint=45", "srt": hevcOptions, "mp4": hevcOptions,
 	} {
@@ -49,12 +49,53 @@ func testTranscoding(t *testing.T, cluster *launcher.Cluster) {
 		harness.StartFFmpeg(t, harness.PhoneArguments+options+current.FormatOutput(protocol, "ingest-1"))
 		channels = append(channels, current)
 	}
-	for _, current := range channels {
-		harness.WaitUntil(t, "parts of "+current.ChannelName, func() bool { return len(current.ListParts()) >= 25 })
-		require.NoError(t, harness.FindLoss(current.ListParts()), current.ChannelName)
-		for _, part := range current.ListParts() {
-			require.Equal(t, part.Position.Part == 0, part.IsIndependent, "%s: part %v", current.ChannelName, part.Position)
+	return channels
+}
+
+// losslessPartCount is five seconds of parts.
+const losslessPartCount = 25
+
+// waitForLosslessParts returns the index from which losslessPartCount parts have no loss, and a keyframe only at the start of each
+// segment. Every loss before them must be marked: a busy machine skips the video that accumulates while it starts ffmpeg, and again
+// when it starts another with a lower effort.
+func waitForLosslessParts(t *testing.T, current *harness.RecordedChannel) (firstIndex int) {
+	var parts []harness.RecordedPart
+	harness.WaitUntil(t, "five seconds of "+current.ChannelName+" without a marked loss", func() bool {
+		parts = current.ListParts()
+		for index := firstIndex; index < len(parts); index++ {
+			switch {
+			case parts[index].IsGap:
+				firstIndex = index + 1
+			case parts[index].Segment.DiscontinuityCount != parts[firstIndex].Segment.DiscontinuityCount:
+				firstIndex = index
+			default:
+				require.NoError(t, harness.FindLoss(parts[max(index-1, firstIndex):index+1]), current.ChannelName)
+			}
 		}
+		return len(parts) >= firstIndex+losslessPartCount
+	})
+	for _, part := range parts[firstIndex:] {
+		require.Equal(t, part.Position.Part == 0, part.IsIndependent, "%s: part %v", current.ChannelName, part.Position)
+	}
+	return firstIndex
+}
+
+//ci:cores 4
+//ci:extended the transcoders must encode the backlog of their start within 1.4 s
+func TestStartOfTranscodedHostsLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, current := range startTranscodedHosts(t, harness.StartCluster(t, harness.ConfigureIngestNodes(nil))) {
+		require.Zero(t, waitForLosslessParts(t, current), "the parts of %s before its last loss", current.ChannelName)
+	}
+}
+
+func testTranscoding(t *testing.T, cluster *launcher.Cluster) {
+	channels := startTranscodedHosts(t, cluster)
+	// The decoding below competes with the transcoders for CPU time, so it follows all checks for a loss.
+	for _, current := range channels {
+		waitForLosslessParts(t, current)
+	}
+	for _, current := range channels {
 		_, multivariant := harness.FetchURL(t, current.PlaybackURL+"index.m3u8")
 		assert.Regexp(t, `(?s)RESOLUTION=72x128.*RESOLUTION=144x256[^#]*$`, multivariant)
 		current.CheckDecoding(t, "72p", "1/30", true)
@@ -110,7 +151,7 @@ func testPassThrough(t *testing.T, cluster *launcher.Cluster) {
 func testHostOutlivesFaults(t *testing.T, cluster *launcher.Cluster) {
 	current, ingestNode := harness.RecordChannel(t, cluster, "faults", "144p"), cluster.FindNode("ingest-1")
 	host := harness.StartFFmpeg(t, harness.PhoneArguments+current.FormatOutput("rtmp", ingestNode.Name))
-	current.WaitForParts(t, 10)
+	firstIndex := waitForLosslessParts(t, current)
 	current.FindWriter(t).Kill()
 	current.WaitForParts(t, 10)
 	require.NoError(t, ingestNode.Signal(syscall.SIGTERM))
@@ -119,7 +160,7 @@ func testHostOutlivesFaults(t *testing.T, cluster *launcher.Cluster) {
 		return err != nil || socket.Close() != nil
 	})
 	current.WaitForParts(t, 5)
-	require.NoError(t, harness.FindLoss(current.ListParts()))
+	require.NoError(t, harness.FindLoss(current.ListParts()[firstIndex:]))
 
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
 		harness.SignalTranscoders(t, ingestNode, signal)
