@@ -58,3 +58,15 @@ is a marked loss, whatever delayed it. The tests exempt no picture now.
 
 The cost is that of the first section: without a transcoder, the loss lasts until the next keyframe. An encoder with a lookahead whose timestamps
 stand still in the pause also loses 3.1 s of pictures again. Of 8,000 seeds, 852 and 7008 fail: a date is 29 or 68 ms beyond the tolerance.
+
+### The cost against the release
+
+One run for each case, over RTMP. The pictures showed their index, and came from x264 with its default lookahead and B-frames.
+
+| Stills of 1.3 to 3 s | `219071b` | Now |
+|---|---|---|
+| Audio continues; transcoded or repaired | No loss. The lookahead is dated too recent by the whole still. | Its 39 pictures are a marked loss, and every date is right. |
+| Audio continues; no transcoder | The same | The loss lasts until the next keyframe: 129 pictures and 3 s of gaps, where that came 3 s after the still. |
+| ffmpeg 5.1 in real time, which holds its audio back too; from 2 s | 15 pictures are lost, or 21 if they pass through | 16, or 22 |
+
+In the last case, a still of 1.3 s is at the limit for a silence. It lost nothing in `219071b`, and now lost those 16 or 22 pictures.
