@@ -19,6 +19,7 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/faults/chaos"
+	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/node/launcher"
 )
 
@@ -197,10 +198,21 @@ func TestRungThatDoesNotFitAFarLinkIsShedWhileOthersPlay(t *testing.T) {
 //ci:extended whether a rung is shed depends on the machine's speed
 //ci:cores 4
 func TestFarEdgeDeliversEveryPartThatItLists(t *testing.T) {
-	cluster := startFarEdges(t, scenario.NodeLink{RoundTrip: 150 * time.Millisecond, LossShare: 0.003, Mbps: 4})
-	if cluster == nil {
-		return
+	if cluster := startFarEdges(t, scenario.NodeLink{RoundTrip: 150 * time.Millisecond, LossShare: 0.003, Mbps: 4}); cluster != nil {
+		assert.Empty(t, downloadListedParts(t, cluster))
 	}
+}
+
+//ci:cores 4
+func TestKnownIssueFarEdgeListsPartsThatItsLinkCannotCarry(t *testing.T) {
+	if cluster := startFarEdges(t, scenario.NodeLink{RoundTrip: 150 * time.Millisecond, Mbps: 1}); cluster != nil {
+		failures := downloadListedParts(t, cluster)
+		harness.ExpectKnownIssue(t, "HANG-441", harness.DescribeViolation(len(failures) > 0, "listed parts were not delivered: %q", failures))
+	}
+}
+
+// downloadListedParts requests each new part that edge-1 lists for 1080p, which it must shed, and describes the requests that fail.
+func downloadListedParts(t *testing.T, cluster *launcher.Cluster) (failures []string) {
 	startFullChannels(t, cluster, "shop")
 	viewer := &farViewer{channelURL: formatChannelURL(cluster.FindNode("edge-1"), "shop")}
 	partPattern := regexp.MustCompile(`#EXT-X-PART:.*URI="([^"]*)"`)
@@ -216,7 +228,11 @@ func TestFarEdgeDeliversEveryPartThatItLists(t *testing.T) {
 				downloads.Go(func() {
 					start := time.Now()
 					response, _ := viewer.fetch(part[1]) //nolint:bodyclose // fetch closes it.
-					assert.Equal(t, http.StatusOK, response.StatusCode, "%s after %v", part[1], time.Since(start))
+					if response.StatusCode != http.StatusOK {
+						viewer.mutex.Lock()
+						defer viewer.mutex.Unlock()
+						failures = append(failures, fmt.Sprintf("%s: status %d after %v", part[1], response.StatusCode, time.Since(start)))
+					}
 				})
 			}
 		}
@@ -224,4 +240,27 @@ func TestFarEdgeDeliversEveryPartThatItLists(t *testing.T) {
 	downloads.Wait()
 	assert.NotEmpty(t, isRequested)
 	assert.True(t, reasons["rung-shed"], reasons)
+	return failures
+}
+
+//ci:extended it limits the share of frames that are not presented
+//ci:cores 4
+func TestHLSJSRecipeLeavesAShedRung(t *testing.T) {
+	harness.SkipUnlessRoot(t)
+	harness.ServeExamples(t) // It installs their packages, which needs the network.
+	cluster := startFarEdges(t, scenario.NodeLink{RoundTrip: 150 * time.Millisecond, Mbps: 4})
+	if cluster == nil {
+		return
+	}
+	startFullChannels(t, cluster, "shop")
+	farEdge := cluster.FindNode("edge-1")
+	cluster.FindNode("edge-2").Kill()
+	page := harness.OpenRecipePage(t, cluster, "shop")
+	require.NoError(t, page.Evaluate(t.Context(), watchFramesScript, nil))
+	const durationSeconds = 30
+	time.Sleep(durationSeconds * time.Second)
+	frameCount := harness.EvaluateScript[int](t, page, "frameCount")
+	t.Logf("%d frames; the longest freeze lasted %.0f ms", frameCount, harness.EvaluateScript[float64](t, page, "longestFreezeMs"))
+	assert.Greater(t, frameCount, durationSeconds*encoder.DefaultFrameRate/2)
+	assert.Equal(t, 1.0, harness.FetchNodeMetrics(t, farEdge)["vaselka_fanout_shed_channels"])
 }

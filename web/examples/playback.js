@@ -159,11 +159,27 @@ export class Playback {
 
   /** @param {any} error hls.js's ErrorData. */
   #handleError(error) {
-    if (!error.fatal) return;
+    if (!error.fatal) {
+      const isShed = error.details === Hls.ErrorDetails.LEVEL_LOAD_ERROR && error.networkDetails?.getResponseHeader("Vaselka-Reason") === "rung-shed";
+      if (isShed && this.hls) this.#leaveShedRung(error.context.level);
+      return;
+    }
     const statusCode = error.response?.code;
     if (statusCode === 401 || statusCode === 403) this.#restartSession("refused", 0);
     else if (statusCode === 404) this.#restartSession("offline", offlineRetryMs);
     else this.#restartSession("connecting", offlineRetryMs / 4);
+  }
+
+  /**
+   * Keeps the session below a rung that the edge has shed. hls.js would retry its playlist instead.
+   * @param {number} level The rung's index. The lowest is never shed.
+   */
+  #leaveShedRung(level) {
+    this.#edgeSelectedAt = performance.now();
+    this.hls.stopLoad();
+    this.hls.autoLevelCapping = level - 1;
+    this.hls.nextLoadLevel = level - 1;
+    this.hls.startLoad();
   }
 
   #checkProgress() {
