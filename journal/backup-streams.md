@@ -36,6 +36,9 @@ stream looks newer than it is.
 With the standby 250 ms from the writer, three runs took 1.51 to 1.57 s. Starting the switch earlier by the round trip gave 1.02 to 1.16 s. BBR on that connection came with it, and
 was not measured by itself. These runs had one rung of 250 kbit/s, and did not vary the keyframe's phase.
 
+One rung of 8 Mbit/s that passes through, with the standby 250 ms away and the primary encoder paused, took 1.29, 1.29 and 1.35 s at three phases of the keyframes.
+Three moves by `channel set --region` to the region of the standby caused no switch. When the two encoders were paused in turn for 2 s, every 3.5 s, a switch took 1.42 to 1.62 s.
+
 One ffmpeg that sent the same stream over RTMP and SRT got dates within 1 ms of each other, at three bitrates, so 50 ms of margin is enough for that case.
 
 ## What remains
