@@ -48,6 +48,12 @@ It now asks for a majority, since the two peers that take channels are busy for 
 The second row's half is not the same shortage: `0e54f5dc` needs more CPU time, and saves it when it batches under load, so it hardly notices. The quota is about 0.03 cores,
 so a handover's own work stops the origin for up to 2 s, and its encoder waits that long. That cost remains.
 
+Offers went to every responsive peer. After a pause of its own, though, a node with a queue delay counts even a peer that has never answered as responsive, so a starved origin
+offered channels to other regions. Only monitored peers now get offers.
+
+The simulation also ran for 60 s with and without the rule (138 channels, one seed). Where the peers had 15 to 30% of spare CPU time, or a zone was lost, the results were identical.
+An origin with 0.3 of its need for 0.6 s in every 4 s caused 441 takeovers instead of 803. When 1.5 s of that moved from origin to origin, there were 877 instead of 694, and channels played for 90% of the time either way.
+
 The edges' share of the difference on nine machines is not explained, and the comparison has not been repeated.
 
 ## Second answer

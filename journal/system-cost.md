@@ -107,7 +107,8 @@ Deal reach agreed within 0.15 points, except in the first pair of 4 channels, wh
 | Handshakes per swipe on 120 and on 4 channels; 0.82 and 0.15 with the earlier thresholds | 1.18; 0.31 to 0.33 | 0.3 |
 | The load generator over the edges, on 120 and on 4 channels | 1.5 to 1.6; 1.1 | 1 |
 
-The thresholds of 12 and 100 did not keep large channels under 0.3 handshakes, as I had expected. The count includes the ramp, in which those channels are small; that was not verified as the cause.
+The thresholds of 12 and 100 did not keep large channels under 0.3 handshakes, as I had expected. The cause is the ramp, in which every viewer prefetches while the channels are small.
+1,500 viewers on three channels and three edges made about 490 handshakes for 477 swipes in 30 s, and about 500 for 1,676 in 90 s (one run each). That is about 0.01 for each further swipe, so the thresholds stay.
 
 Failover had 40 channels on four origins, in four clusters of each version at once, with two kills and two pauses of a writer in each. Their longest intervals between parts, in ms:
 
@@ -117,3 +118,15 @@ Failover had 40 channels on four origins, in four clusters of each version at on
 | Pause | 457, 515, 655, 763 | 511, 584, 754, 790 |
 
 The ranges overlap, and that sample cannot resolve a difference under about 100 ms. Both versions exceed the 400 ms of a kill with ten channels per origin. On busy shared cores, both took up to 1.5 or 1.7 s.
+
+## The second execution
+
+It had two faults. It used the resolved path, so a node that was started through a symbolic link changed its process name. And Go's `Exec` lowers the soft `RLIMIT_NOFILE` to the inherited one
+before the system call, so a node whose binary had been deleted continued with 1,024 descriptors. None of 600 `SIGTERM`s in the first 150 ms was lost.
+
+| On five shared cores, one run each | Slack of 1 ms | 50 µs |
+|---|--:|--:|
+| Longest interval between parts in 20 kills of a writer, four channels, side by side | 386 ms | 307 ms |
+| Lowest kbit/s of 400 viewers, sampled every 2 s, while 1,600 join their edge; 3,105 before | 2,959 | 2,958 |
+
+One pair cannot tell whether the slack causes the first row's difference. The edge of the second row was not full.
