@@ -14,6 +14,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Helm chart](kubernetes.md) | Which workloads and upgrades are safe on Kubernetes? |
 | Regions | [Loss of a region](region-loss.md) | What fences a lost region, and how does a takeover use a distant etcd? |
 | | [Viewers](region-viewers.md) | How do viewers and media get around a lost region or link? |
+| | [Timeouts for listed parts](listed-part-timeouts.md) | Why did an edge leave such requests unanswered? |
 | | [Moving hosts](moving-hosts.md) | How do hosts and shows change their region? |
 | | [Real sites](real-sites.md) | Do the results hold on separate machines? |
 | Ingest | [Encoder adapters](encoder-adapters.md) | How do RTMP and fragmented MP4 become frames? |

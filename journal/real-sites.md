@@ -18,5 +18,5 @@ The machines were in one data centre, and their links lost no packets.
 | The channel of the region that never failed | 100% for the viewers of two regions, and 99.8% for those of the killed one |
 | The link of 250 ms is cut; that of 80 ms is cut in one direction | Deal reach fell to 93 to 97% for 2 s each. No takeover and no lost frame. |
 
-The checker found no violation of P1 to P4. The run with faults still exited with an error: an edge that had been paused for 15 s counted 46 late answers, and the report attributes only 43 of them to that pause.
+The checker found no violation of P1 to P4. The run with faults still exited with an error: an edge that had been paused for 15 s counted 46 late answers, and the report of that commit attributed only 43 of them to the pause.
 Each pair has its own traces, so the first row cannot resolve the goal of one point.
