@@ -45,6 +45,18 @@ Earlier runs had such timeouts without a proven cause, and so had one of these, 
 The rate limit of the lanes was the suspect. A valid run with a trace of every limit and every shed rung had none of either, and its one finding was the failed link above.
 The cause in the overloaded runs is therefore still not proven. Those rungs would now be refused, and no longer listed.
 
+## Viewers who stayed with a paused region
+
+In one of two runs of `region-loss.yaml`, nine recorded viewers stalled for about 7 s, until their paused region resumed. Their requests showed why. That region had the channel's writer too, so the remote edge answered 503
+for the first 2 s. The player closed that connection, its only working one. A paused process's kernel completes handshakes, so the other attempts counted as contacts and raised the backoff, and the remote edge had only every fourth turn.
+The player's tests had always given the remote edge its parts. With a remote edge that has none for 2 to 5 s:
+
+| Player | Longest wait after the remote edge has parts again: region paused | Region silent |
+|---|--:|--:|
+| Before | 26.9 s | 3.3 s |
+| A 503 that blames the source makes that connection the active one | Within the test's 1.5 s | 3.1 s |
+| New attempts no longer close the one that has reached the remote edge | Within 1.5 s | Within 1.5 s |
+
 ## Measuring
 
 Viewers connect from one range of addresses per region, and cross the same emulated links as nodes, in series with the model of their own link. Adding the round trip to that model

@@ -298,14 +298,17 @@ func (f *failover) limitBackoff(now time.Duration) {
 	f.routerRetryTime = min(f.routerRetryTime, now+minBackoff<<notLiveDoublingCount)
 }
 
-// closeAttempt closes the second-oldest attempt, or the oldest after handshakeTimeout.
+// closeAttempt closes the second-oldest attempt, or the oldest after handshakeTimeout. It skips one that has reached the remote edge,
+// which may be the only server that answers.
 func (s *session) closeAttempt(now time.Duration) {
-	isOldest := true
+	isOldest, isRemoteSkipped := true, false
 	for slot := range s.connections.all {
 		switch {
 		case slot.id == s.failover.active:
 		case isOldest && now-slot.openTime < handshakeTimeout:
 			isOldest = false
+		case !isOldest && !isRemoteSkipped && slot.edgeIndex >= nearEdgeCount && slot.isReached:
+			isRemoteSkipped = true
 		default:
 			s.closeConnection(slot)
 			return

@@ -76,6 +76,11 @@ func (s *session) handleRefusal(now time.Duration, request RequestID, response r
 func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, requestTime time.Duration, response refusal) {
 	s.refusalStatus = response.status
 	s.recordContact(now, slot)
+	if response.status == statusUnavailable && response.isUpstream() && s.isOutsideSilentRegion(now, slot) {
+		// That region may have had the channel's writer too. A held request finds the next writer's first part, and a rotation would back off.
+		s.activate(now, slot)
+		s.failover.firstEdgeIndex = slot.edgeIndex
+	}
 	if response.status == statusUnavailable && slot.id == s.failover.active {
 		s.recordEdgeAnswer(now, now, requestTime)
 		retryDelay := response.getRetryDelay()
@@ -114,6 +119,12 @@ func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, req
 		// The known edges may return before the router lists them, so its refusal causes no backoff.
 		s.failover.rotation, s.failover.nextAttemptTime, s.failover.contactCount = 0, now, max(0, s.failover.contactCount-1)
 	}
+}
+
+// isOutsideSilentRegion reports whether the current edge is silent or disconnected, and slot is an attempt on an edge of another region.
+func (s *session) isOutsideSilentRegion(now time.Duration, slot *connection) bool {
+	return s.playlist != nil && slot.edgeIndex != routerIndex && slot.id != s.failover.active && !s.isStale(now) &&
+		(slot.edgeIndex >= nearEdgeCount) != (s.failover.firstEdgeIndex >= nearEdgeCount)
 }
 
 // handleShedRung requests the lowest rung's playlist at once. That has the edge's bitrate ceiling. A segment of the

@@ -105,3 +105,27 @@ func TestPlayerReturnsToItsRegionAfterALongFailure(t *testing.T) {
 		}
 	}
 }
+
+// The region had the channel's writer too, so the remote edge has no new part until another region has taken the channel over.
+func TestPlayerWaitsAtTheRemoteEdgeWhileTheChannelLeavesItsRegion(t *testing.T) {
+	for _, fault := range []serverFault{faultKilled, faultPaused, faultSilent} {
+		for _, remoteFault := range []serverFault{faultCutOff, faultLateSource} {
+			t.Run(fmt.Sprint("fault ", fault, " remote fault ", remoteFault), func(t *testing.T) {
+				for seed := range uint64(16) {
+					s := startRegionalSession(t, seed, seed%2 == 1, 80*time.Millisecond)
+					for _, server := range []string{primary, backup, router} {
+						s.setFault(server, fault)
+					}
+					s.setFault(remote, remoteFault)
+					s.runFor(2*time.Second + time.Duration(seed)*200*time.Millisecond)
+					s.setFault(remote, faultNone)
+					startTime := s.now
+					for s.receiveTime <= startTime && s.now < startTime+time.Minute {
+						s.runFor(50 * time.Millisecond)
+					}
+					assert.LessOrEqual(t, s.now-startTime, 1500*time.Millisecond, "seed %d", seed)
+				}
+			})
+		}
+	}
+}

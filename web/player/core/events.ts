@@ -1,8 +1,8 @@
 // Applies the events that report failures to a session.
 
 import { markAbsent } from "./absence.js";
-import { closeConnection, refusalDelay, releaseConnection } from "./connection.js";
-import { getSilenceDeadline, limitBackoff, recordContact, recordEdgeFailure, restartBackoff, routerAttemptPeriod, scheduleRetry } from "./failover.js";
+import { activateConnection, closeConnection, refusalDelay, releaseConnection } from "./connection.js";
+import { getSilenceDeadline, isStale, limitBackoff, nearEdgeCount, recordContact, recordEdgeFailure, restartBackoff, routerAttemptPeriod, scheduleRetry } from "./failover.js";
 import { recordEdgeAnswer } from "./measurement.js";
 import { abandonMigration, handleUnavailableEdge } from "./migration.js";
 import { isOnCDN, recordCDNMediaRefusal, recordCDNRefusal, translateCDNRefusal } from "./pathway.js";
@@ -74,6 +74,11 @@ export function handlePlaylistRefusal(session: Session, now: Duration, { connect
     return;
   }
   session.refusalStatus = refusal.status;
+  if (refusal.status === statusUnavailable && isUpstream(refusal) && isOutsideSilentRegion(session, now, connection)) {
+    // That region may have had the channel's writer too. A held request finds the next writer's first part, and a rotation would back off.
+    activateConnection(session, now, connection);
+    failover.firstEdgeIndex = connection.edgeIndex;
+  }
   if (refusal.status === statusUnavailable && connection === session.active) {
     recordEdgeAnswer(session, now, now, requestTime);
     failover.isSourceLate = refusal.reason === "not-ready";
@@ -100,6 +105,12 @@ export function handlePlaylistRefusal(session: Session, now: Duration, { connect
     failover.contactCount = Math.max(0, failover.contactCount - 1);
     failover.nextAttemptTime = now;
   }
+}
+
+/** Reports whether the current edge is silent or disconnected, and connection is an attempt on an edge of another region. */
+function isOutsideSilentRegion(session: Session, now: Duration, connection: Connection): boolean {
+  return session.playlist !== undefined && connection.edgeIndex !== routerIndex && connection !== session.active && !isStale(session, now) &&
+    connection.edgeIndex >= nearEdgeCount !== session.failover.firstEdgeIndex >= nearEdgeCount;
 }
 
 export function handleMediaRefusal(session: JoinedSession, now: Duration, entry: Entry, refusal: Refusal): void {

@@ -116,12 +116,16 @@ export function recordEdgeFailure(session: Session): void {
   session.failover.hasEdgeFailed = true;
 }
 
-/** At maxConnectionCount, it first closes the second-oldest attempt, or the oldest after handshakeTimeout. */
+/**
+ * At maxConnectionCount, it first closes the second-oldest attempt, or the oldest after handshakeTimeout. It skips one that has reached
+ * the remote edge, which may be the only server that answers.
+ */
 export function openConnection(session: Session, now: Duration, edgeIndex: number): void {
   const { player } = session;
   if (session.connections.length === maxConnectionCount) {
-    const [oldest, secondOldest] = session.connections.filter((connection) => connection !== session.active);
-    closeConnection(session, now - oldest.openTime < handshakeTimeout ? secondOldest : oldest);
+    const [oldest, secondOldest, thirdOldest] = session.connections.filter((connection) => connection !== session.active);
+    const isRemoteReached = secondOldest.edgeIndex >= nearEdgeCount && secondOldest.isReached;
+    closeConnection(session, now - oldest.openTime >= handshakeTimeout ? oldest : isRemoteReached ? thirdOldest : secondOldest);
   }
   if (edgeIndex !== routerIndex) session.failover.isEdgeUnreached = !isStale(session, now);
   session.connections.push({ id: ++player.lastConnectionID, edgeIndex, isConnected: false, openTime: now, retryTime: 0 });
