@@ -188,9 +188,30 @@ func TestChannelOutlastsTheRestartOfAStoreWithoutEtcd(t *testing.T) {
 // The third member is the only node that both sides of a partition reach. It restarts at any time during the takeover, and then
 // hears only the writer. The origins that take over start too late to be arbiters, so the long lease decides.
 func TestRestartedMemberExtendsNoLeaseThatATakeoverHasOutlasted(t *testing.T) {
+	runTakeoverWithRestartedMember(t, 60, func(w *world, member *host, outside []*host) {
+		w.schedule(w.drawDuration(2*time.Second, 14*time.Second), func() {
+			member.kill(false)
+			member.start()
+			for _, h := range outside {
+				w.blockLink(h, member, time.Hour)
+			}
+		})
+	})
+}
+
+// The third member restarts before the takeover, and keeps answering both sides.
+func TestRestartedMemberExtendsNoLeaseAfterASeal(t *testing.T) {
+	runTakeoverWithRestartedMember(t, 12, func(_ *world, member *host, _ []*host) {
+		member.kill(false)
+		member.start()
+	})
+}
+
+// runTakeoverWithRestartedMember separates a writer and one store from etcd and from the outside hosts, and calls restartMember with the third member.
+func runTakeoverWithRestartedMember(t *testing.T, worldCount uint64, restartMember func(w *world, member *host, outside []*host)) {
 	t.Parallel()
 	replacedCount := 0
-	for seed := range uint64(60) {
+	for seed := range worldCount {
 		w := newWorld(seed)
 		if len(w.hosts) < 5 {
 			continue
@@ -213,13 +234,7 @@ func TestRestartedMemberExtendsNoLeaseThatATakeoverHasOutlasted(t *testing.T) {
 				}
 				h.start()
 			}
-			w.schedule(w.drawDuration(2*time.Second, 14*time.Second), func() {
-				members[2].kill(false)
-				members[2].start()
-				for _, h := range outside {
-					w.blockLink(h, members[2], time.Hour)
-				}
-			})
+			restartMember(w, members[2], outside)
 			c.encoderHosts, c.encoderBroadcast = outside[:1], nil
 			if c.measureLongestOutage(20 * time.Second); c.state.Timeline != timeline {
 				replacedCount++
