@@ -57,6 +57,8 @@ The player's tests had always given the remote edge its parts. With a remote edg
 | A 503 that blames the source makes that connection the active one | Within the test's 1.5 s | 3.1 s |
 | New attempts no longer close the one that has reached the remote edge | Within 1.5 s | Within 1.5 s |
 
+In one run of `region-loss.yaml` with both changes, the longest stall in a paused region was 1.2 s.
+
 ## Measuring
 
 Viewers connect from one range of addresses per region, and cross the same emulated links as nodes, in series with the model of their own link. Adding the round trip to that model
