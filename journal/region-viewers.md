@@ -43,7 +43,7 @@ and would have kept the timeouts of the direct link for that long, so answers ca
 
 Earlier runs had such timeouts without a proven cause, and so had one of these, in which the load generator was late and viewers' media crossed the link emulator in its process.
 The rate limit of the lanes was the suspect. A valid run with a trace of every limit and every shed rung had none of either, and its one finding was the failed link above.
-The cause in the overloaded runs is therefore still not proven. Those rungs would now be refused, and no longer listed.
+That proved no cause. [Three were found later](listed-part-timeouts.md).
 
 ## Viewers who stayed with a paused region
 
