@@ -24,6 +24,8 @@ and then kills all of them. Every pod that is not on the host's network returns 
 I expected etcd to refuse a Raft listener on the pod's address while its member has a DNS name, and the witnesses to be lost with the origins' old addresses. Neither happened.
 The one failure was the test's: its binary needed a C library, which the base image lacks.
 
+A third run, on busy cores, failed at its last step: an ingest node that was ready refused the new host as cut off from the cluster. It may have probed the origins' previous addresses. That is not traced.
+
 ## Not tested
 
 The images, a real kubelet, a load balancer, DNS caches, storage drivers, and Landlock under a runtime's seccomp profile.

@@ -89,17 +89,17 @@ func (w *Witness) Run(ctx context.Context) {
 	}
 }
 
-// WaitForRelease follows StartDrain, and returns once a member needs this origin for no change of the witnesses, or none can tell.
-// Origins that are replaced in turn would otherwise stop faster than the set changes, and leave it without a quorum.
+// WaitForRelease follows StartDrain, and returns once no member that answers needs this origin for a change of the witnesses.
+// Origins that are replaced in turn would otherwise stop faster than the set changes, and leave it without a quorum. One member's
+// answer is not enough, because a substitute that has just become healthy may not have reached that member yet.
 func (w *Witness) WaitForRelease(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, member := range w.client.members {
 		calls.Go(func() {
-			if _, err := sendReport(ctx, member, witness.ReleaseMethod, witness.Report{Node: w.node, IsDraining: true}); err == nil {
-				cancel()
-			}
+			// A member that fails cannot tell.
+			_, _ = sendReport(ctx, member, witness.ReleaseMethod, witness.Report{Node: w.node, IsDraining: true})
 		})
 	}
 	calls.Wait()
