@@ -91,6 +91,9 @@ func (r *Report) writeTraffic(output io.Writer) {
 	}
 	writeMessages(output, "failures", r.Traffic.Failures)
 	writeMessages(output, "INVALID BODIES", r.Traffic.InvalidBodies)
+	for _, violation := range r.PlayerViolations {
+		fmt.Fprintf(output, "VIOLATION IN A PLAYER: %s\n", violation)
+	}
 }
 
 func writeMessages(output io.Writer, title string, messages loadgen.Messages) {

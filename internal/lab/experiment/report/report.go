@@ -43,8 +43,10 @@ type AudienceReport struct {
 // Report is the outcome of a run. Its own Metrics weight each trace set by its share of the audience.
 type Report struct {
 	Metrics
-	ViolationCount int                `json:"violation_count"`
-	Weights        map[string]float64 `json:"weights,omitempty"`
+	ViolationCount int `json:"violation_count"`
+	// PlayerViolations describes the violations that the viewers counted; see Group.Violations.
+	PlayerViolations []string           `json:"player_violations,omitempty"`
+	Weights          map[string]float64 `json:"weights,omitempty"`
 	// EqualWeights counts every viewer once.
 	EqualWeights Metrics            `json:"equal_weights"`
 	Sets         map[string]Metrics `json:"sets"`
@@ -66,7 +68,7 @@ type Report struct {
 func Build(result *Result, weights map[string]float64) *Report {
 	all, weighted := sumGroups(result.Groups, nil), sumGroups(result.Groups, weights)
 	report := &Report{
-		Metrics: computeMetrics(weighted, all), ViolationCount: int(all.Totals.ViolationCount), Weights: weights,
+		Metrics: computeMetrics(weighted, all), ViolationCount: int(all.Totals.ViolationCount), PlayerViolations: all.Violations, Weights: weights,
 		EqualWeights: computeMetrics(all, all), Sets: map[string]Metrics{}, Algorithms: map[string]Metrics{},
 		Series: computeSeries(weighted.Seconds),
 		result: result, weightedSeconds: weighted.Seconds, allSeconds: all.Seconds,

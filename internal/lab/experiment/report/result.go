@@ -137,6 +137,15 @@ type Group struct {
 	StallRatios  Histogram `json:"stall_ratios"`
 	MissRatios   Histogram `json:"miss_ratios"`
 	Bitrates     Histogram `json:"bitrates"`
+	// Violations describes the first maxViolationCount of Totals.ViolationCount.
+	Violations []string `json:"violations,omitempty"`
+}
+
+const maxViolationCount = 100
+
+// AddViolations keeps descriptions, up to maxViolationCount in all.
+func (g *Group) AddViolations(descriptions ...string) {
+	g.Violations = append(g.Violations, descriptions[:min(len(descriptions), maxViolationCount-len(g.Violations))]...)
 }
 
 func newGroup(key GroupKey) *Group {
@@ -168,6 +177,7 @@ func (g *Group) AddViewer(viewer *ViewerResult) {
 
 func (g *Group) add(other *Group, scale, viewerScale float64) {
 	g.Totals.add(&other.Totals, scale, viewerScale)
+	g.AddViolations(other.Violations...)
 	for index := range other.Seconds {
 		g.Second(index).add(&other.Seconds[index], scale)
 	}

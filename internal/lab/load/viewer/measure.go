@@ -38,7 +38,7 @@ func (m *meter) initialize(config *Config, result *report.Result) {
 	if config.Path.SharedLink != nil {
 		key.Link = config.Path.SharedLink.Config().Name
 	}
-	m.latencies = report.Histogram{}
+	m.url, m.latencies = config.Player.URL, report.Histogram{}
 	m.group, m.result.GroupKey, m.session = result.Group(key), key, span{config.Join, config.Leave}
 }
 

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -45,6 +46,7 @@ type meter struct {
 	group   *report.Group
 	result  report.ViewerResult
 	session span
+	url     string
 
 	hasStarted bool
 	startTime  time.Duration
@@ -67,6 +69,11 @@ func (m *meter) announcementSpan() span {
 	return span{m.session.start + JoinGrace, m.session.end - trace.Deadline}
 }
 
+func (m *meter) addViolation(at time.Duration, description string) {
+	m.result.ViolationCount++
+	m.group.AddViolations(fmt.Sprintf("at %v, a viewer of %s since %v %s", at, m.url, m.session.start, description))
+}
+
 // addPlayback records that the media captured in capture was displayed at a constant rate during display.
 func (m *meter) addPlayback(display, capture span, bitrate int) {
 	if display.end <= display.start || display.start >= m.session.end {
@@ -81,7 +88,7 @@ func (m *meter) addPlayback(display, capture span, bitrate int) {
 		m.start(display.start, capture.start, bitrate)
 	}
 	if capture.start < m.captureEnd-captureTolerance || display.start < m.displayEnd {
-		m.result.ViolationCount++
+		m.addViolation(display.start, fmt.Sprintf("displayed capture time %v, after capture time %v at %v", capture.start, m.captureEnd, m.displayEnd))
 		return
 	}
 	m.addFreeze(display.start)

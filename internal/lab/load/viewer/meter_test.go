@@ -70,7 +70,11 @@ func TestMeterFollowsTheDefinitions(t *testing.T) {
 }
 
 func TestRepeatedMediaIsAViolationAndCountsOnce(t *testing.T) {
-	result := measure(newTestMeter(), playback{10, 20, 9, 19, 1000}, playback{20, 21, 18, 19, 1000})
+	m := newTestMeter()
+	m.url = "/live/shop"
+	result := measure(m, playback{10, 20, 9, 19, 1000}, playback{20, 21, 18, 19, 1000})
+	require.Equal(t, []string{"at 20s, a viewer of /live/shop since 10s displayed capture time 18s, after capture time 19s at 20s"},
+		report.Build(&report.Result{Groups: []*report.Group{m.group}}, nil).PlayerViolations)
 	require.Equal(t, 1.0, result.ViolationCount)
 	require.InDelta(t, 7, result.ReachedTime, 1e-6)
 }

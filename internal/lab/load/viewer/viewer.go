@@ -7,6 +7,7 @@ package viewer
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -266,5 +267,5 @@ func (v *Viewer) recordInterval(interval *player.Interval) {
 			return
 		}
 	}
-	v.meter.result.ViolationCount++
+	v.meter.addViolation(interval.Start, fmt.Sprintf("displayed part %v of rung %d, which it had not received", interval.Position, interval.Rung))
 }
