@@ -125,3 +125,7 @@ An encoder with a lookahead of over 16 pictures and no audio now loses the frame
 sessions whose connection had waited for a restarting node. The offset was right as soon as the backlog had arrived, but the first
 frames had left by then. The probe now lasts while pictures keep moving the dates back, for at most 5 s of media. That also works behind
 the transcoder, where dating the frames again would have needed a second clock. A stream without a backlog waits no longer than before.
+
+## A node that is paused before the first keyframe
+
+A node that is paused for over 1 s before a connection's first keyframe skips to the last keyframe of the backlog, and publishes nothing if the host has left. Pictures before a pause of the video in that backlog are dated by the audio that follows them, to about 0.5 s. Only Linux reports the time in the listen queue.

@@ -159,3 +159,34 @@ A zone's return now counts as a failover, whose burst may last for 2 s. That rul
 - Only origins shed work. A relay or an edge without CPU time keeps its parents, but takes every channel.
 - An edge still counts handshakes as the cost of serving.
 - The first stop of a process [looks like a fault](bugs/hang-16-takeovers-at-the-onset-of-an-overload.md).
+
+## The resulting rules
+
+Every 20 ms an origin measures its **queue delay**: how long a task waits for a processor and for the log's loop. It uses the median of seven samples or,
+if it is stopped for most of the time as under a quota, half of a stop. It tells its peers, its encoders and its children the highest value of the last 2 to 4 s.
+It withdraws that value once it has had spare CPU time for as long as the delay had recurred, or for 250 ms after a single burst.
+
+| Queue delay | The origin |
+|---|---|
+| Under 10 ms | Runs up to 16 takeovers at once, and copies up to 1,000 records a second |
+| From 10 ms | Runs two takeovers at once: first those whose encoder waits, by audience, and new broadcasts last. It copies no record that nobody waits for, adds no third store, and probes less often. |
+| From 40 ms, for 1 s; from 160 ms, for 250 ms; during a failover or a zone's return, for 2 s | Starts no broadcast, and **suspends** from an eighth to half of its running channels every 500 ms, those with the fewest viewers first. Four always run. |
+| Under 20 ms again | Resumes channels by audience: 1% every 250 ms, rising to 10% while the delay stays under 10 ms. If that saturates it again, it stays 5% below that level until it has had 2 s under 10 ms, or for 30 s. |
+
+A new host waits on its connection while no origin admits it, and its channel is `offline` meanwhile.
+
+A node that reports a queue delay and keeps answering is slow, and has not failed. Its peers keep it as a writer and as a store, its edges
+probe no other parent, and its encoders wait for 16 times that delay, up to 2.4 s. A refused connection is still acted on at once.
+
+A suspended channel keeps its writer, its stores and its listed parts. It lists no gaps, and its idle timeout does not run.
+
+| Who | Sees |
+|---|---|
+| A viewer | `503` with the reason `suspended` for playlists, and a discontinuity afterwards if frames were lost |
+| An RTMP, SRT or WHIP host | Nothing. Its connection stays open, and all but the last 1.5 s of its frames are lost. |
+| A native encoder | The refusal `suspended`. Its next hello waits on one connection until the channel resumes. |
+| An operator | The channel's health `cluster` with that reason, and the metrics `vaselka_log_suspended_channels` and `vaselka_log_queue_seconds` |
+| The admin API | `503` for listing, starting or updating cues. The end of a cue is pending until the channel resumes. Ends of the broadcast, revocations and privacy apply at once. |
+
+After 2 s, the origin offers its suspended channels to peers that have spare CPU time. If most of them have some, it offers all channels after 0.5 s, the most watched first. A channel's **audience** is the number of its viewers, which
+barriers carry from the edges. It falls by half per minute at most, so a channel keeps its rank during an outage.

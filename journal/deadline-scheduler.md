@@ -61,3 +61,30 @@ clusters of one to three:
 | **Gain 5 above a sum of 120 ms** (chosen) | 7.4 | 91% | 6.4 | 32% |
 | Gain 5 above 140 ms | 7.8 | 89% | 6.7 | 26% |
 | Gain 2 above 100 ms | 9.8 | 84% | 7.2 | 18% |
+
+## The resulting rules
+
+A blocking playlist request must be answered within 600 ms of reaching the machine, which includes the waits for `accept`
+and for the worker. It is held for up to 400 ms. On a busy worker, accepting a connection or reading a request becomes *due* after half
+of that hold, and writing its answer after five sixths. The worker shares its time among classes of work by weight, and each class may
+use what the others leave:
+
+| Class | Weight |
+|---|---|
+| Due accepts, reads and answers, oldest first. A due answer is written ahead of the burst, and takes its media along only if that is at most 32 KiB and no request has been unread for 300 ms. | 35 |
+| The burst; other sockets' events | 7 each |
+| New connections: accepts, handshakes and their first eight events | 70 with credit, and otherwise 7 |
+| Closing sockets | 1 |
+
+A worker is *behind* while open connections have waited for it for over 100 ms. It then has a credit of 600 ms for new connections, which
+covers the viewers of a lost zone and refills in 19 s. Without credit they get a weight of 1, so a lasting crowd waits and the playing viewers do not.
+
+A *stall* is a time in which a worker cannot check its deadlines. A stall of 20 ms or more shortens the 400 ms hold by its own length,
+but by no more than 100 ms. Repeated stalls, as when a hypervisor withholds CPU time, shorten the hold further, until only 100 ms is
+left. That applies also to requests that are already held.
+
+While its hold is below 300 ms, the worker is *starved*. It stays so until about 4 s after its last stall. Three stalls of 60 ms in half
+a second are enough to cause that, but a single pause never is.
+
+A starved edge reports less capacity than it has viewers, so routers prefer others. A request that outlasts its hold gets
+`503 overloaded`, so the player tries its backup edge.

@@ -93,3 +93,16 @@ the transactions among those entries whose comparison fails, which are those of 
   restore, it returns with committed entries that the others lack. By reading, it then stops applying, or its leader panics and restarts; its own restart repairs it. This was not tested.
 - Three regions need a witness in each. The set is spread by zone only.
 - A restart copies the whole database when the log alone would do. At 100 MiB that costs 1.4 s.
+
+## When a control node starts
+
+etcd's leader selects one origin in each of up to three regions or zones, or on each of three machines if there is one zone, and logs their names. It replaces one that drains,
+disconnects or is silent for 6 s, if its zone has another origin. A draining witness waits up to 3 s for that, so origins can be replaced in turn under new names.
+
+| The node finds | It starts when |
+|---|---|
+| Other control nodes with a leader | It has caught up. |
+| No leader | A majority of the control nodes and of the witnesses answer, and one control node has all that any answering origin has seen. If a control node is silent, origins get 1 s to answer. One such node is enough, whatever the age of the others' data. |
+| No leader, and only answers from the disks of control nodes' machines, as in this guide after a power loss | All control nodes answer too, because a snapshot of a machine includes its witness. |
+| Too few witnesses that still have their disks | All witnesses and control nodes answer. |
+| That it has been replaced or retired | Never. It exits until its data directory is emptied. |

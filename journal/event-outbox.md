@@ -58,3 +58,21 @@ transactions, and requires the webhooks that the release itself produced, field 
 - `RecentCueIDs` looked sufficient for recording the IDs of encoders' cues, but that also read the state's events. It now keeps every ID that its newest change added.
 
 Two reads of a past revision remain, and neither concerns events: a repeated write looks for its first attempt, and a backup reads its tables at one revision.
+
+## The phases
+
+| Phase | From | Event |
+|---|---|---|
+| `starting` | An encoder is accepted | |
+| `live` | etcd has the ladder of a record | `broadcast.started` |
+| `ended` | The end is committed | `broadcast.ended` |
+| `unlisted` | 17 s later | |
+| `expired`, or `released` from any other phase | The writer stops | `broadcast.ended`, if the phase was `live` |
+
+Records carry each event until etcd has it. The transaction that writes a change also adds its events to the outbox, as one key that stays until
+they have been delivered. A takeover that has no event adds no key.
+
+An ended broadcast is served for 17 s: its window of 16 s, and 1 s for edges to list its last segment. Its playlists then answer 404, and its parts
+stay retrievable for 17 s more. If the next broadcast starts in the first 17 s, viewers get the ended playlist until the new one has a record. If it never gets one, the
+key returns to the ended broadcast for another 17 s. The new broadcast sends no record to its stores before etcd has its ladder, so
+a takeover can tell that it is empty even if two of those stores are lost.

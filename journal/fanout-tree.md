@@ -183,3 +183,27 @@ record's commit to its arrival at any surviving edge, in ms, with the writer los
 
 The median edge is unchanged, at 60 to 130 ms with the writer lost. Keeping each edge on a relay of its own zone would
 remove the search after a zone loss, but triple the relays of every channel with a few edges. It was not built.
+
+## The resulting rules
+
+**Subscriptions.** A child receives the headers of a channel's window, and then each new record. It fetches older payloads on request. A relay takes all rungs, or
+from a far writer those that its edges take. An edge takes the lowest, and any other for 3 s after a request for it, so the first viewer of a rung
+waits for one round trip to the parent. A child that does not keep up is disconnected.
+
+**Shape.** A writer serves up to `--direct-edge-limit` edges itself, so that a small channel skips the relay. Other edges take the first relay with room in the
+channel's rendezvous order, which starts with their region and alternates zones. A relay serves one channel to at most 20 edges, the square root of the number of edges,
+or twice its share of them, whichever is most. It keeps as much room again for edges whose parent has failed.
+
+**Retention.** A name stays for 16 s from its first listing. An edge counts that time from when it is confirmed. A writer
+cannot know when its edges are, so it and its stores keep a record for 17 s after it has left the playlist.
+
+**Freshness.** Each edge starts a **read barrier** every 200 ms, in one message per parent for all of its channels. The barrier travels to the writer, which answers with its last
+committed position once two stores have confirmed that no takeover has sealed them. An edge serves a playlist only if it has reached the position of a barrier that
+started within the last 600 ms. A relay sends at most one barrier per 50 ms for all of its children. The answer also says whether the channel is private.
+
+**Connections.** A child has one connection to each parent, and a second for barriers while media delays them by over 100 ms. Far links have more.
+
+**Change of parent.** Relays and edges do not watch channels in etcd. They find a parent by sending barriers to
+candidates: an origin that is not the writer names the writer, and the node that passes becomes the parent.
+
+A silent channel or a lack of CPU time starts no search, because probes add load. A child also moves, without a gap, when its relay drains or a nearer parent has room.

@@ -129,3 +129,42 @@ Our player first learned the ceiling only from a playlist with status 200, which
 missed 2 s. It now asks for the lowest rung's playlist, and starts the segment again.
 
 A request for an old part also prefetched 3 s behind it, into a lane that delivers in order. Over a far link that is now the rest of its segment. This was not measured by itself.
+
+## The resulting rules
+
+| Cause | Mechanism |
+|---|---|
+| A lost packet stops a connection for over a round trip | Headers and barriers travel on three connections, and the first copy counts. Each of the first five rungs has its own connection. An edge lists a part when its header arrives, and holds requests for its bytes. |
+| A barrier is already old when it returns | An edge sends one every 100 ms from a round trip of 150 ms, and every 50 ms from 300 ms. The 600 ms limit of freshness is unchanged. |
+| Every parent is slow | A parent is suspect after two round trips, one barrier interval and 100 ms, and at least 400 ms. One that still pushes records is left only after 3 s more. |
+| Handshakes take two round trips | A node stays connected to up to 16 far candidates, and subscribes together with its first probe. |
+| A bottleneck's queue would delay everything | The connections of the upper rungs slow down, the highest first, while the round trip is 90 ms above its minimum, or a lower rung falls behind at that bottleneck. |
+| A rung does not fit | It is **shed**, with all higher ones, once a part is 1.5 s and two round trips behind its header. |
+
+**An edge does not list a shed rung.** Its playlist is `503 rung-shed`, and the other playlists carry a bitrate ceiling below it.
+A request for a part that was already listed is held until the link has carried it. The lowest rung is never shed. After 5 s, and after twice as long each time up to 80 s,
+the parent pushes the rung again as a trial. It is listed once 5 s of it have arrived in time. `vaselka_fanout_shed_channels` counts the channels that have a shed rung.
+
+### Between regions
+
+| Invariant | Mechanism |
+|---|---|
+| A rung crosses to a region once | The region's edges meet at its first relay in the channel's order, which takes only the rungs that they watch. |
+| One failed link stops no channel | A relay that has had no parent for 600 ms also probes a relay of each other region, and takes this **detour** until the writer answers it again. |
+| Detours form no cycle | A relay answers another relay's barrier only with the writer's own answer, and searches for a detour only while an edge asks for the channel. |
+| A longer path takes effect at once | Each answer carries the sum of its links' round trips, from which timeouts and the barrier interval follow. |
+| A silent region hides no writer | The origins that a relay asks alternate regions. |
+| A viewer outlives its region and its router | Its playlist names a third edge in the nearest region that has the capacity for the viewers of its own. That edge gets no request until then. |
+| A region that is cut off keeps no viewer | A router that hears neither of two other regions ranks its own edges last, unless they confirm the channel. |
+
+One run of 60 s each, on three shared cores, with an emulated link between one edge and its relay. One client sends a blocking request for each
+part, and then requests that part. `go test -tags e2e ./e2e/delivery -run Far -v` repeats these cases as root.
+
+| Link | First playlist | Blocking requests with a 503 | Wait for a part after its playlist, p95: 240p, 1080p | Changes of parent |
+|---|--:|--:|---|--:|
+| 80 ms, 0.5% loss | 0.14 s | 0 of 301 | 0.02 s, 0.47 s | 0 |
+| 170 ms, 0.5% loss | 0.23 s | 0 of 301 | 0.20 s, 0.52 s | 0 |
+| 250 ms, 0.5% loss | 0.32 s | 0 of 301; 1 in other runs | 0.26 s, 0.58 s | 0 |
+| The same without BBR | 0.27 s | 0 of 301 | 0.12 s, shed | 0 |
+| 150 ms, 0.3% loss, 4 Mbit/s | 0.22 s | 0 of 301 | 0.04 s, shed | 0 |
+| 350 ms | 0.45 s | 0 of 301 | 0.02 s, 0.35 s | 0 |

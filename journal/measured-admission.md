@@ -97,3 +97,48 @@ losses, which a deep queue delays by seconds; reach then fell to 92% once per cy
   new connection gets one rung. Refusing that one too was rejected, because the client could then keep every stock player from starting on a rung that nobody
   watches. A client with a connection for each rung therefore still gets all rungs, as that many viewers would.
 - **Gray pictures** were cached for one init section per rung, so two sizes evicted each other. They now stay with their segments.
+
+## The resulting rules
+
+2. When that runs out, media playlists carry a bitrate ceiling. What viewers on slow links
+   do not use goes to the others. If the fair share lies between two rungs, a matching share of the viewers gets the upper one.
+   A viewer *holds* a rung that it has played for 5 s, and keeps it until everyone else is on the lowest. That advantage halves every 90 s.
+
+The thresholds are shares of the edge's estimated capacity, for its processor and for its network link:
+
+| Use of the resource | Processor | Link |
+|---|---|---|
+| The ceiling keeps it at | 80%, less the time that a crowd is taking to connect. Held rungs may use 95%, to keep 60% of the recent bitrate. | 90% |
+| A new viewer is refused at | 90% | 90% |
+| A viewer who fails over from another edge, at | 123% of the estimate, falling to 90% as the worker saturates | 94% |
+| A viewer who swipes, or resumes on its connection, at | 130% of the estimate, falling to 95% | 110% |
+
+If new connections keep taking over 8% of a worker's time, the excess is set aside for them, up to 30%.
+The estimate understates a worker that has spare time, because viewers get cheaper as it gets busier. A swipe may
+exceed the link because it frees as much as it takes. `--max-viewers` replaces these limits with a fixed one, which a
+failover may exceed by 5% and a swipe by 10%. Viewers never take more than 92% of the open-file limit.
+
+Every 200 ms the edge measures these:
+
+| Quantity | Measurement |
+|---|---|
+| Viewers | A connection counts for as long as the media that was sent to it takes to play, plus one second from its first whole part or segment. It keeps counting while players wait for its channel to resume. Idle connections, and HEAD, held and failed requests count for nothing, and a fast download counts as one viewer. |
+| A rung's bitrate | The size of its parts in the last four segments |
+| A worker's capacity | Its output over its busy time, without the time for opening and closing connections. Waiting for a core counts as busy, so other processes on its cores lower the capacity. It rises within a second, and falls within 6 s while a crowd connects. |
+| The link's rate | `--max-egress-mbps` less packet headers, or the rate at which the link was full, whichever is less |
+
+Without `--max-egress-mbps`, a worker writes media only while less than 5 ms of its output waits for the machine's own network interface, including any traffic shaping on it.
+The queue for a full interface therefore forms in the edge, where playlists overtake media, and the waits give the interface's rate.
+If other programs keep a queue there for 1 s, the edge stops waiting, and each viewer gets TCP's share. It checks that every 3 s, by holding back media for up to 200 ms.
+With `--max-egress-mbps` it paces its output instead.
+
+A bottleneck beyond the machine, such as a switch or a hypervisor's policer, has to be told from the viewers' slow links. The edge takes it as congested when all of these hold:
+
+- TCP lost or held back data on over 40% of the sockets in the last second.
+- A quarter of the sockets that have been fast now deliver less than a third of their peak rate. An audience on slow links does not do that.
+- No socket has been without loss and queueing delay for its last 512 KiB, or since the congestion began. One viewer with a clear path therefore outvotes any number of lossy connections.
+
+After congestion the edge slowly tries higher rates, until their further output is not delivered. It finds a restored link in 10 to 20 s.
+
+Once that rate is known, the workers pace their output at it. Set `--max-egress-mbps` if you know it. Detection takes a second or two, in which
+answers are late. It needs at least 17 viewers, and fails while a client on another network path, such as a local probe, is playing.

@@ -63,3 +63,25 @@ stream, and only after a deletion, a restore, or an end once some channel's disc
 
 The first version of that exception was too wide. It accepted a 410 after any end, although a URL must follow its channel into the next broadcast. After one restore it also accepted
 410 forever for a stream that never had a playlist, as from a router that lists a wrong ID. Its test passed only through that second gap, because the fixture's URL had two question marks.
+
+## The resulting rules
+
+One to two minutes after an ended broadcast's last parts expire, the origins forget the channel and a control node deletes
+the key. The key's sequence limit is merged into one **floor** for the whole cluster, the key `floors/logs`, and every new log starts
+above that floor. `channel restore` raises the floor to at least 10,000,000 above the limit in the backup, and each existing log's next timeline starts above it too.
+It raises nothing in a cluster that still has the backup's numbers, and the same etcd or one of its channels.
+A lost timeline skips the numbers up to its limit. The limit is therefore only 4,800 ahead for the first 172,800 numbers after a recovery, so that a second recovery
+from the same backup, whose margin grows with the backup's age, starts above them.
+
+Discontinuity sequence numbers continue in the same way, but stay small, because hls.js spends time in proportion to them. A writer sends no record whose
+number is more than 8 above one that etcd or every member knows. Members learn it from probes, even if their disks have failed.
+The loss of a timeline therefore adds about 10 if one member has kept running, and otherwise up to 4,800.
+A restore continues them above the backup's, with a margin of a thousandth of the media sequence number.
+
+Wherever a number could fall, the channel starts a new stream, and the playlist URLs of the old one end:
+
+| Cause | Why the numbers can be lower |
+|---|---|
+| A recovery from a backup | It knows neither what followed the backup, nor the numbers of an earlier recovery. |
+| A broadcast starts after the discontinuity number has exceeded 500,000 | That number starts at 0 again. Channels that have no key at that time get a new stream too. |
+| A channel is created under a name that was used before | etcd may have been lost in between. |

@@ -254,3 +254,32 @@ Peers now count together only if the periods from their first to their last slow
 
 Thirty processes needed 33 s to write those 70 GB for the first time, and 15 s for the second. With that done, the first run was as healthy as the others. That supports
 the guess that a machine's first run suffers from the hypervisor's page faults, which make all disks slow together, although the workers and the commit changed too.
+
+## The resulting rules
+
+An origin considers the cluster overloaded for 10 s after it has seen any of these signs:
+
+- Round trips of over 200 ms to more than a third of the origins that it monitors, in at least three delays that began at different
+  times and ended within 5 s. A single pause or partition delays many round trips too, but they all begin together.
+- Degraded disks on at least two origins, on more than a third of all, and on more than two thirds of those that have work.
+- A running third store that is 64 records behind. That store gets only the capacity that the first two leave, and is then dropped.
+
+During an overload, the origin adds twice the longest delay to its timeouts, up to 2 s, unless every peer reports that it is unaffected. It keeps stores that are only slow, adds no
+third copies, balances no load, and is not offered the channels of a slow writer. A refused connection or a failed write is still
+acted on at once, but a node that is paused or cut off during an overload takes up to 6 s longer to replace.
+An origin that is itself paused for over 200 ms restarts its timeouts, up to 16 times each.
+
+The origin that an encoder reaches first becomes the writer, and chooses the other stores. It prefers healthy peers, then
+those that add a zone, then those that store fewer channels. It considers six peers per zone, so its connections do not
+grow with the cluster. A store moves within its zone when another peer there has about 10% less load. A channel leaves a
+zone only if its store there fails or drains, and no other origin in the zone can replace it.
+
+| If an origin | Then |
+|---|---|
+| Stores 90% of its capacity | It takes no further third copy. |
+| Stores more than its capacity | Its copies move to origins with room in the same zone, or in a zone that the channel lacks. A copy that no other can take stays. |
+| Writes half as many channels as its capacity, or has needed over 200 ms for every commit for 2 s | It passes new broadcasts to another origin. If all are full, the host is refused with `at_capacity`. A takeover is never refused. |
+
+Each origin limits the rate at which it changes the writers and stores of its channels. Channels that cannot commit or be watched come
+first, together with drains. Replacing failed stores comes next. Adding third copies and balancing load come last, at 50 changes a
+second in the whole cluster.

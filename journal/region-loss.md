@@ -62,3 +62,12 @@ an ordinary streamed response works. It shows that the election, and not the cli
 
 **Commands.** A control node gave its handshake with a writer 500 ms, which is exactly two round trips of 250 ms. No cue, end or revocation reached a writer in the farthest region. The audit of a recording found that, since no
 scenario had sent a command that far. With regions, the timeout is 1.2 s.
+
+## How takeovers differ with regions
+
+A write takes from one round trip to the leader's nearest member to 420 ms, with round trips of 80, 170 and 250 ms. A cluster with regions therefore differs from the usual takeover:
+
+- The takeover of a failed writer seals without an intent, if etcd has answered in the last 2 s. It writes one only if it must wait for a lease.
+- Each node uses the nearest member of etcd. It repeats a write at once if the leader changes, or if only a farther member answers.
+- A writer that has lost only etcd hands its channels over after 5 s instead of 3.
+- An origin of another region takes over from members that answer only after 2 s, or when the writer has asked for it.

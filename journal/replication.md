@@ -109,3 +109,47 @@ found neither overload failure.
 Of 18 rules that a test removes one at a time, 17 were detected within the first 1,500 seeds. Acknowledging after the seal
 survived over 2,000: it needs slow syncs on two stores while the candidate cannot reach the writer. A fault that sets this
 up finds it at seed 52. The rules are removed with the compiler's `-overlay`, so the product has no switches for them.
+
+## The resulting rules
+
+1. Ask the writer whether it can commit. If it says so within 100 ms, forward the encoder to it and stop. The other
+   members are asked too, and the wait extends to 600 ms while one of them still hears from a working writer.
+
+The new writer can commit at once. In the background it loads the channel's recent records: first their headers, in one round trip,
+and then their payloads, newest first. A payload that a relay or an edge is waiting for is loaded at once. The others start after
+0.6 s, and a node limits them to 320 Mbit/s.
+
+A holder that is disconnected, silent for 300 ms, or has let a request time out is asked only for records that no other has.
+
+A takeover's writes to etcd fail unless the origin has the newest revision of the channel's stream keys. An origin that has
+missed a revocation therefore cannot start or take over a broadcast.
+
+A takeover marks each member that may lack records of earlier generations as **incomplete**, in etcd. That member copies the
+retained records that it lacks from their holders to its own disk, newest first, and then removes its mark. The copies
+share the node's 320 Mbit/s, so a window of 10.2 Mbit/s takes about 1 s. However many channels a node repairs, the
+missing records expire after about 30 s of further media.
+
+A draining origin that holds retained records waits until two members of each of those channels are complete, or until no running
+member is incomplete. If the other two members were complete before the drain, it does not wait.
+
+A writer probes each of its stores' nodes every 100 ms, once for all channels, and each channel's own stores every 400 ms or for a barrier.
+
+| Fault | Response |
+|---|---|
+| The writer is killed, paused or cut off | The encoder's next origin takes over. Without an encoder, a member does so after 0.3 to 1.75 s. |
+| The writer is slow, or cut off from viewers or from etcd | It hands the channel to a member that does not share the fault. It does so after 1 s, or after 3 s if it has lost only etcd. |
+| One of three stores is lost | Commits continue. After 1 s the store is replaced, or dropped without a takeover. |
+| Four origins fail within 2 s, as when a zone is lost | Their stores are dropped after 4 s. For 60 s, no third store is added in a zone that the channel already uses. Origins that return receive stores after 10 s. |
+| etcd's leader is lost too | The election starts at once if its process has ended, and otherwise after 0.5 to 1 s. The encoder stays with its origin meanwhile. |
+| The writer cannot commit without a lost store | It replaces the store at once if the connection was refused, and otherwise after 300 ms. The timeline continues. |
+| The writer has no other origin left | After 2 s, edges get its committed parts without a barrier, while it reaches etcd. Playlists get 503. |
+| The writer and another store are lost | The channel starts a new timeline. A broadcast that had ended stays ended. |
+| All nodes lose power | The channel starts a new timeline, and the old one's records are loaded from the disks. |
+| All stores are lost for good | With regions, they are fenced. Otherwise the channel waits, because they may be cut off and still serving. `vaselka node remove` for each of them releases it. An origin that has drained needs no removal. |
+| A disk is full, or a sync fails | The store acknowledges nothing more in that generation, and is replaced. Channel health names the disk. |
+| A write takes over 500 ms | The node reports itself as degraded for 10 s, and is replaced where another node is healthy, unless the cluster is overloaded. It hands over the channels whose commits wait for its disk. |
+| A write has not returned after 2.5 s | The disk counts as failed, also during an overload, and the node hands over all of its channels. `vaselka_log_disk_errors_total` rises every 10 s. |
+| A file is torn or corrupt | Checksums reject the record, and another store supplies it. |
+| etcd has no quorum | Channels whose stores are all up, or of which one restarts within 5 s, continue for at least 24 hours, or 4,000 discontinuities. For the first 172,800 sequence numbers after a recovery from a backup, it is 30 minutes. Nothing can be taken over. |
+| Links, disks or processors are saturated | See Overload. |
+| An origin drains | It hands its channels over, is replaced as a store, and exits when no repair needs it. |

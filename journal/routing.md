@@ -176,3 +176,27 @@ the returned zone, of 64,000. The surviving edges have 2,000 viewers each.
 
 The zone fills a third more slowly. An edge that is starved used to report a capacity equal to its viewers, which would
 now keep its small channels, so it reports three quarters of them.
+
+## The resulting rules
+
+A channel has one edge below 500 viewers, and then one per 250 up to three. Beyond that, it has as many as carry 1.5 times its audience and 2 s of joins.
+Large channels move first when the load is uneven, so an edge that returns empty fills with few subscriptions. A set shrinks after 30 s.
+A swipe can stay on its edge.
+
+Primary and backup are drawn from the set for each viewer, weighted by spare capacity. One ranking decides which edges
+qualify. From the worst defect to the least:
+
+1. Draining, which excludes an edge.
+2. Not reporting, which leaves it only as a backup.
+3. Unable to confirm that the channel is current. That is not held against an edge which confirms other channels, if no
+   edge can confirm this one.
+4. In another region, while the router's has spare capacity. The nearest comes first.
+5. Outside `?location=NAME` or the router's `--location`, while that location has spare capacity.
+6. For a backup, in the primary's zone.
+7. Without the capacity or the memory for another channel.
+
+When all edges are full, viewers are spread so that their bitrate ceilings fall alike.
+
+Load reports travel directly from edges to routers, twice a second. A router selects from an immutable snapshot of them, which it
+replaces every 100 ms, so no request waits for a report or a change of the membership. A router with `--location` ignores `?location=`,
+and subscribes only to its location's edges, to as many others for overflow, and to as many in each other region.

@@ -67,3 +67,30 @@ separate virtual machines, a batch took 6 to 9 ms on average and a commit 22 to 
   then lost a window in a simulated run with 55 restarts in 17 s. File numbers now count the store's running time, which
   is a lower bound on a file's age, and start-up removes only files that are 22 s older than the newest. That bound is now 77 s, and recovered
   files need no time of their own, since [retention follows the playlist](retention.md#the-stores).
+
+## Disk use and full disks
+
+A file receives writes for 2 s, and expires with the last of its records. It is then overwritten as the next file, because the sync of an
+overwrite needs no file system journal commit. An origin normally holds about 35 s of its channels, which is 3.6 GB for 80
+channels at 10.2 Mbit/s. Provide space for 80 s: a stalled channel retains its files until 60 s of later ones have been written, and only
+then are its records copied to the newest file. After a restart, the existing files are kept for at least 17 s beside the new ones.
+Records that a takeover has left uncommitted retain no file.
+
+A writer also holds its channels' last five segments in memory. It reads older payloads from the stores when a relay or an edge asks for them.
+
+Reads and writes use `O_DIRECT` where the file system allows it, as ext4 and XFS do; the log line `store opened` says so.
+Without it, a starting origin drops its files from the page cache, so that the batch of a failed `fdatasync` does not count as a copy.
+
+### Full disks
+
+A store never deletes a record within its retention. When a write does not fit, it frees expired and uncommitted records. A file that also has retained
+records gets holes, which needs a file system such as ext4 or XFS.
+
+If that is not enough, the disk is **full**. It refuses media until two more files would fit, and the node is replaced as a store. It still takes gaps and ends,
+for which it reserves 384 KiB per channel in the file `records/reserve`. The node repairs nothing until the disk has had space for 60 s.
+A disk that has no free inode and no file to recycle is full too. It takes gaps and ends in its current file, if it has one.
+
+While fewer than two machines have space, origins drop their uncommitted media and refuse hosts with `unavailable`. The channels list gaps, which displace their
+records, and resume when those have expired. Disks that hold less than about 35 s of their load therefore alternate between media and gaps. If another program takes the
+reserved space too, the playlists stand still until there is space. A takeover that cannot store its copies for 2 s starts a new timeline. Until that has a record,
+its writer serves the earlier parts, and playlists get 503.

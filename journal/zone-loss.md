@@ -124,3 +124,23 @@ so the thing to reduce is the number of small messages: each node's reports to a
 
 A first attempt, on 100 machines with 2 cores, showed nothing about takeovers: one core cannot carry six nodes and the tunnel, and the
 cluster had collapsed before the loss.
+
+## Who watches each key
+
+| Keys under `/vaselka/v1/` | Written when | Watched by |
+|---|---|---|
+| `nodes/upstream/`: origins and relays | A node starts, drains or expires | All nodes |
+| `nodes/other/` | The same | Routers, relays, archivers and control nodes |
+| `roster/` | A node starts or drains | Control nodes. A relay or an edge watches its origins once it has needed one whose registration has expired. |
+| `channels/`: key hashes | An operator changes a channel | Ingest nodes, origins, archivers and control nodes |
+| `outputs/`: targets, and their relay | An operator changes one, a show starts or ends, or its health changes | Relays and control nodes |
+| `revoked-certificates/` | An operator revokes one | All nodes |
+| `catalog/`: names, IDs, access rules, and below `.viewers/` the revoked viewers | The same, or revokes a viewer | Routers and edges |
+| `broadcasts/`: the ladder and the stream | A broadcast starts, changes its ladder or is released | Origins, routers and archivers. An edge watches for 10 minutes after clients have asked it for over 256 channels that are off the air. |
+| `logs/<name>`: stores and generations | The same, twice per takeover, and per change of a cue or absence | The channel's stores, its locators, an origin that was asked for it in the last 10 s, and control nodes |
+| `cue-ids/`: the IDs that open broadcasts have used | The admin API confirms a cue, or an encoder starts one | Control nodes. A new writer reads those of its broadcast once. |
+| `webhook-events/`: the outbox of undelivered events | An origin writes a log state that has events; the receiver accepts them | Control nodes, without the values |
+| `witnesses/set`: the origins that keep etcd's newest position | etcd's leader replaces one, or an operator removes one | Nobody. Each member reads its own copy. |
+
+A channel's **locators** are the first six origins in its rendezvous order. Fan-out children ask them for the writer, and
+so does an origin that has an encoder to forward while etcd is down.
