@@ -167,3 +167,24 @@ of 8,000 viewers with `--server-cores 4 --cluster-cores 12 --capacity 12000`:
 | `steady` | 46.8, 45.6, 43.0, 42.5, 44.9, 42.8 | 137, 123, 167, 124, 206, 170 | 34–37 | 0.1 GiB |
 | `many-channels` | 87.0, 66.8, 75.1, 88.0, 61.3, 70.5 | 275, 230, 362, 1,036, 34, 132 | 35–36 | 6.0–6.2 GiB |
 | Ratio | 1.86, 1.46, 1.75, 2.07, 1.37, 1.65 | | | |
+
+## The servers and the experiments
+
+| Server | Set-up |
+|---|---|
+| `edge`, `edge-standard`, `label=path/to/vaselka` | In a real cluster, with the freshness checks on and admission unlimited |
+| `roofline` | A bare epoll loop with prebuilt responses and the edge's cipher; no flow control, timeouts or validation. Over TLS it needs VAES. |
+| `nginx-static` | Files in memory. It cannot hold requests, so viewers are told of each part at no cost to it. |
+| `varnish` | With hitch, coalescing in front of an edge on other cores |
+| `gohlslib` | One track in memory behind `net/http`. It gets each frame one early, because it ends a part only on the next frame. |
+
+`edgebench stress --capacity N` runs these experiments, where N is a result of `compare`; `--experiments` selects some.
+
+| Experiment | Load |
+|---|---|
+| `steady`; `not-reading` | Two thirds of N; with 10% of clients that never read |
+| `many-channels` | `steady` on 200 Zipf channels and mixed rungs, replacing 1% of the viewers each second |
+| `overload`; `overload-fixed-limit` | Twice N; with `--max-viewers`. These viewers ignore the bitrate ceiling. |
+| `inherit` | 60% of N, and then half as many again within 200 ms |
+| `starved` | A quarter of N, on an edge that is stopped for most of the time |
+| `small-audience`, `full-load`, and both with `retry-` | The origins' cost with 1,000 and N viewers; with a silent host |

@@ -100,3 +100,27 @@ The checker first required a part's listed duration to equal that of its frames 
 whole number of frames lasts 85% to 100% of the part target, as HLS requires, so the packager lists durations that are
 less than a frame off. The rule now allows that at those rates only. A lost frame is still caught there, by the decode
 times and by the indexes of adjacent parts.
+
+## Each violation, and how requests are timed
+
+| | Violation |
+|---|---|
+| P1 | A part that fewer than two origins' files held when a client first saw it, not counting copies that a power loss dropped; a 404 for a name that is listed later, or for the playlist of a broadcast that continues; two bodies under one name; a segment that differs from its parts; a 404 within 16 s of a name's listing, or no 200 in that time after a node loss; a listed name that fails at one edge for 8 s, except in and just after a fault other than a drain or the loss of one origin |
+| P2 | A playlist behind one that the viewer had seen, or a plain one behind any viewer's; a display or discontinuity sequence that goes back; a number that falls under a URL that names its stream, however much later; a number whose timeline, date, duration, discontinuity number or gap mark differs between playlists; rungs with different frames in one part |
+| P3 | An answer after 600 ms; a 200 without the requested part; a playlist behind one that anyone saw 600 ms before the request; a 503 without its headers or reason; any other status for the next part of a live channel, except a 410 for a stream that has had a playlist; a 410 without one of its causes; a 401, 403 or closed connection at an edge that then serves the same viewer |
+| P4 | Bytes that no encoder sent; a repeated frame; a jump of frames or a change of session without a mark; a delta frame after a mark; silence, except in and up to 5 s after a fault of the host's uplink; over ten parts in a row without the encoder's audio; a date over 0.5 s from the capture time; a part 2 s after a revocation; 2 s of 503 after a confirmed end; an acknowledged cue that is never listed, starts over 0.5 s from its request, or runs after its confirmed end |
+| P5 | A median latency above 3 s, or a median stall ratio of 1% or more |
+| P6 | With `cluster.archivers` and faults, the replay of each rung is downloaded after the run: a listed part that is absent or a gap, has other bytes, or is repeated or out of order; a confirmed cue, or its end, that the history lacks |
+
+Below `/cdn/`, no answer is timed, any 5xx is a retry-later, and so is a 404 with `Retry-After` for a request with `attempt`. A blocking playlist may be 2 s older for each of
+`--cdn-tiers`, and a deletion explains errors for that much longer.
+
+The store files are scanned every 40 ms, and again after each power loss. A listing that is less early than that shows only while
+stores are paused, as in `TestCheckerReportsInjectedBugs`. The tested disks have no volatile cache, so
+`fdatasync` itself is tested by the simulation and by `TestWriteToARecycledFileFlushesTheDisk`.
+
+On Linux, requests are timed by the kernel's record of their packets, so a stalled client does not make an answer late. The kernel
+dates only the last packet of a read. If a stalled client reads two responses together, or cancels a request, the wait therefore
+counts only until the stall began. No answer is judged while its edge is stopped, or
+while its connection is in TCP's backoff after a partition; the player's move to its backup edge is timed instead. A fault's recovery
+ends once parts have flowed for 3 s, and its target has passed. A later outage has the same target, from its own start. The outages of a host that replays a trace count for no other fault.

@@ -201,3 +201,17 @@ against 0.57 for their one edge:
 The first two rows mirror the edge's own work, and the third has no counterpart there. Reaching a ratio of 1 would take the whole first row, which means reading no
 media. TLS 1.3 allows skipping records, but a benchmark that checks no bytes is not worth its cores. Polling at a fixed tick would save the fourth row. It would also spare
 the edges their wake-ups of the generator, and so flatter them against earlier figures. Neither was built.
+
+## How a shaped viewer differs from a phone
+
+The load generator takes three shortcuts. They apply to HTTP/2 under the `stream` shaper, and never to probes and recorded viewers.
+
+| Difference | Effect |
+|---|---|
+| A viewer that has no request at the edge, or waits only for the next part, runs up to 190 ms ahead. It writes its requests for that part early and together. | The edge holds them for longer and reads fewer packets. A lost connection reaches the player up to that much later. |
+| Input enters the TCP model at the poll that reported it | The load generator's read backlog shows in `socket_delay`, and not as a slow link |
+| While timers are 50 ms late, a viewer with an open connection does not dial another | An overloaded load generator causes no connection storm; the report counts these attempts |
+
+To save CPU, set `verified_share` below 1. Cleartext HTTP/2 viewers then check only that share of the later copies in full, chosen at
+random. Of the others they check the size and the first 320 bytes, and the kernel discards the rest; the report counts these parts.
+Such viewers also accept HTTP/2 frames of 1 MiB, where browsers accept 16 KiB. Probes and recorded viewers always check every byte.

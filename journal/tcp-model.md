@@ -135,3 +135,57 @@ go test -tags e2e -v -run HLSJS ./e2e/calibration -args -traces "$PWD/traces" -d
 
 The baseline's bitrate is 7% high, and its deal reach is well above the real player's, so a comparison with it favours
 hls.js. Its one disadvantage is more stall time with the defaults, on the 3G traces.
+
+## What the model covers
+
+`simulate` and `shaper: stream` use a model of TCP. It runs TCP's algorithms on bursts of up to 20 ms of packets, and on single packets
+wherever the viewer's own link could lose one. A shared link drops whole bursts.
+
+| Modelled | Not modelled |
+|---|---|
+| TCP and TLS 1.3 handshakes, repeated SYNs | TLS session resumption, DNS |
+| IP, TCP, TLS and HTTP/2 overhead; delivery in whole TLS records | Receive windows, HTTP/2 flow control, delayed acknowledgements |
+| BBR version 1 with pacing and policer detection; CUBIC; slow start | Uplink bandwidth |
+| RACK, tail loss probes, timeouts with backoff up to the edge's 2 s, head-of-line blocking | The parallel connections of HTTP/1.1, which are treated as one |
+| The client's own timeout, which holds back requests and cancels in an outage | The edge's idle and write timeouts |
+| The socket's unsent bytes, which a cancel cannot remove and a playlist cannot overtake, and the edge's bound on them | |
+
+Under `bench`, the load generator sends each request when the model says that it reaches the edge, and reads the
+response at once. The model then decides when the player sees each byte. A playlist's send time is when the modelled
+socket accepts it, so a late load generator looks like a late edge.
+
+Both shapers ask the same code when a packet arrives. Queues are drop-tail. At zero bandwidth packets wait; a lost
+packet still uses capacity. Loss applies to the downlink only, so a round trip meets it once. A falling RTT never
+reorders packets. All of a viewer's connections share its queue.
+
+| Flag | Effect |
+|---|---|
+| `--edge-jitter D` | Each part and its playlist leave the edge late by an exponentially distributed time with mean D, or 2D for a keyframe, drawn per viewer. Requests are read D/2 late on average. 50 ms gives a p99 near 300 ms. |
+| `--client-jitter D` | They are later again by a uniformly distributed time up to D, which the edge's send time does not include. |
+
+`simulate --client browser`, or a scenario with `client: browser`, adds the costs of playing in Chromium. The player uses TLS, and a
+seek takes 40 ms. Playback stops when only 80 ms is buffered, and resumes at 260 ms. There is one socket per server, which the player
+cannot replace. A real Chromium recovers sooner from its first long outage than this model does. The model also leaves out the download of
+the page, and never closes an idle socket.
+
+The model is compared with recorded figures of the kernel, and with a new measurement. A machine that lacks CPU
+invalidates that measurement, which then only has to be no faster than the model. Only the lateness of a plain timer decides
+this, and `-v` then prints `INVALID MEASUREMENT`.
+
+## How recordings become traces
+
+| Format | Sets | Content | Conversion |
+|---|---|---|---|
+| `sabre` | `ghent-4g`, `norway-3g` | JSON array of `duration_ms`, `bandwidth_kbps`, `latency_ms` | `latency_ms` becomes the RTT. In these sets it is a constant, so use `--ping`. |
+| `mahimahi` | `mahimahi-3g-4g` | One time in ms per 1,500-byte packet | Bins of 100 ms |
+| `iperf` | `nyu-mets-4g` | `4.72,Mbits/sec`, one line per second | The unit may change by line. |
+| `lumos` | `lumos-5g` | Time in s and rate in Mbit/s | |
+| `gnettrack` | `ucc-5g` | G-NetTrack Pro CSV | RTT and loss come from the nearest ping result. The logger pauses its download for each ping, so rows from 2 s before to 1 s after a result, and before the first, are removed. |
+| `csv` | | The format above | Normalizes a file, or adds `--ping` or `--window`. |
+
+| Flag | Effect |
+|---|---|
+| `--ping LOG` | Replaces RTT and loss with the output of one run of Linux's `ping -i 0.2`. Repeat it to join logs into one circular series, which each recording enters at another probe. A missing `icmp_seq` is a loss. The first and last five probes of a log are dropped. |
+| `--rtt 60ms` | The RTT of a recording that has none. The command says when it applies. |
+| `--window 5m` | Writes `<recording>_w00.csv` and so on, and drops a remainder under 40% of the window. |
+| `--output-dir D` | Writes files, and never replaces one with other content. Without it, the trace goes to standard output. |

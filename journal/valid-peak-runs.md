@@ -99,3 +99,14 @@ after the loss, at most 60 ms too late. With the edge's new order of work under 
 - Machines that began their next run passed the open barriers of the last one, whose control machines were still running. Barriers now close at the start.
 - A new etcd member joined the previous run's cluster in its last 100 ms, and the other four then waited for that cluster. That is the rule which
   protects a lost disk, so the fix is to wait between runs.
+
+## What each machine runs
+
+| Topic | What `bench machine` does |
+|---|---|
+| Nodes | Each machine runs a router, an origin, a relay, and one edge per zone. With `cluster.ingests` it also runs an ingest node, to which its hosts send. A zone loss spares the routers. `--node-flag` passes flags to the nodes. |
+| Cores | The viewers get half of the cores, or `--viewer-cores`, with one process on each. The nodes and encoders share the others. There each edge has a worker for every second core, and a lower priority than the other nodes. A machine with fewer than four cores is not divided. |
+| Shard sizes | All machines first play three quarters of the viewers for `--calibration` (10 s), and measure their own load. Busier ones get fewer viewers, and none gets over 15% more than the median. The share of a machine that does not start goes to the others. |
+| Network | Viewers and hosts use their own machine's nodes, unless `--cross-network` is given. Replication, fan-out and etcd always cross the network. |
+| Channels | A machine's viewers watch the small channels that it encodes, and `channels.popular_per_shard` popular ones. The sum over machines is still Zipf. |
+| P1 | Every origin's files are searched for the copies of one segment in 16, so the verdict needs the results of every machine. |
