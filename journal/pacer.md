@@ -92,3 +92,14 @@ set, as it follows H.264's `frame_num`. Long-term references are not checked. Dr
 ffmpeg 9.0 then stopped its output, so that keyframe now follows an end of sequence, as after a transport loss.
 
 The packager, and not the transcoder, finds CEA-608 data, so streams that pass through are declared too. Declaring CC1 for every channel would offer viewers an empty track.
+
+## The resulting rules
+
+| The source | Result |
+|---|---|
+| Has 24 or 48 frames/s; has 12.5, 25 or 50 | 24; 25 frames/s, from the second segment. The rate follows the source from second to second. |
+| Has any other rate, or a variable one | 30 frames/s. Pictures are repeated or decimated, and shown from 17 ms before their time to 30 ms after it. |
+| Pauses | Its last picture is repeated, and viewers can join at each keyframe. |
+| Sends pictures after a pause has taken their time | They are lost, behind one discontinuity. If the pause continues, it shows the last of them. |
+| Has CEA-608 or CEA-708 captions in A/53 SEI | Every rung has them once and in order, including those of decimated pictures. From the first CEA-608 caption of a broadcast, `index.m3u8` declares the channel CC1, also for a stream that passes through. No other channel or CEA-708 service is declared. |
+| Has missing or undecodable audio | Silence, and a discontinuity at the next keyframe |

@@ -176,3 +176,37 @@ What remains is the start: in a page's first 15 s on the fast link, the picture 
   replaced behind a discontinuity. It now waits for the audio's configuration.
 - x264 writes its options into the first frame, which gives its lookahead: 0.83 s for OBS on 8 processors. A recording has
   the same text and no such delay, so the dates use it only if the encoder is OBS.
+
+## Capacity and faults in detail
+
+A node looks for capacity each time that it starts a pipeline, in this order:
+
+1. On the node itself.
+2. On another ingest node of the same `--location`. The host stays connected where it is, and the frames cross the peer
+   port in both directions. A draining node takes no such pipeline, and waits for those that it has.
+3. On the node itself, without the highest rungs. This applies only if transcoding has already started or the stream cannot
+   pass through. The node tries the full ladder again at a keyframe after 60 s.
+4. Nowhere: the stream passes through, or is refused if it needs transcoding. After another node's pipeline has failed, the node
+   first repeats the search for 3 s, or for 30 s in place of a refusal.
+
+In the last two cases the channel's health says why. A node without ffmpeg has no capacity of its own. With
+`--transcode-cores 0`, a node does not search, and the last case applies to every stream.
+
+### Faults
+
+| Fault | Result |
+|---|---|
+| An ffmpeg process exits, the decoder or encoder hangs for 2 s, or the other node that runs them fails | A new pipeline decodes from the host's last keyframe, and continues at the next frame. Frames that have waited for over 1.4 s are skipped, behind a discontinuity. One segment can be shorter than 1 s. If that keyframe is over 8,192 pictures or 32 MiB back, gaps follow until its next one. |
+| The audio encoder outputs nothing for 2.5 s | It is replaced, and its audio is lost. The video continues. |
+| Four pipelines in a row fail without a picture, or 20 start in quick succession | The stream passes through, and health says why. One that needs transcoding is refused. |
+| The host omits an H.264 or H.265 reference picture, or the decoder rejects pictures | They are lost, as are those up to the next keyframe after an omission, behind a discontinuity. Health is `host` if they are a tenth of the pictures. |
+| ffmpeg stalls once, for up to about 1 s | The parts are late, and no frame is dropped. |
+| The host's frames arrive in a burst | Nothing is dropped, unless encoding the burst takes over 1.4 s. Health does not blame the transcoder for it. |
+| The host's picture is outside the limits | Health is `host`, and says so. |
+| The machine lacks CPU | A pipeline that is 0.2 s behind and slower than real time for 0.5 s encodes less, and tries more again after 5 to 160 s. Whenever ffmpeg is 1.1 s behind and still slower than real time, or else 1.4 s behind, it skips to the newest frames, behind a discontinuity. Health names a transcoder that is 0.5 s behind or drops a tenth of the frames. |
+
+| The source | Result |
+|---|---|
+| Becomes larger, or changes its shape, rotation or color description | A new ladder starts at that keyframe, behind a discontinuity. No frame is lost. Existing rungs keep their URLs. This project's players find the added rungs, and stock players do when they next load `index.m3u8`. |
+| Becomes smaller | The ladder stays, and the picture is scaled up. The ladder shrinks at the first keyframe after 60 s at the same size. |
+| Is more than 2.4 times as long on one side as on the other | Each rung is scaled down until its long side is 2.4 times its nominal size. |

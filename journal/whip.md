@@ -85,3 +85,29 @@ A packet from another address is charged only once it proves authentic: its SSRC
 - Switching cameras seemed to stop the video. Chromium's second test camera is the cause: with a switch back to the first, video continues.
 - The viewer in the end-to-end test once read a clock that was minutes old. The bars replaced only the luma, and the reader used
   the red channel, so the result depended on which bits were set at that time of day.
+
+## What the host page does in each failure
+
+| Event | Result |
+|---|---|
+| The uplink slows down | The node lowers the bitrate, to 100 kbit/s at the least, and the page lowers the resolution to as little as 180p. The ladder stays the same. |
+| Packets are lost | The node requests them again. If video is still missing after a round trip and 500 ms, it requests a keyframe, and the stream resumes there behind a discontinuity. Lost audio becomes silence, with a discontinuity at the next keyframe. |
+| The link stops in both directions | After 400 ms the page lowers its bitrate to 100 kbit/s, so that little is queued when the link returns. If over 2 s of packets were lost, the node requests a keyframe at once. |
+| A NAT gives the phone another address | The session continues. |
+| The phone changes networks, or its ingest node fails | After 400 ms without a packet, the page connects to the next node. It keeps the old session if that recovers first. |
+| Its region fails or is cut off | The page asks the nodes of all regions at once. It takes the nearest of another region only if none of its own has accepted hosts within 400 ms. |
+| The show's backup stream has taken over | The page shows "Standby", and keeps sending. "End show" ends both streams. |
+| The ingest node drains | The page moves to another node, once that has transcoding capacity for it. |
+| An origin fails | The host notices nothing, and no frame is lost. |
+| The seller presses "End show" | The page stops sending, and shows "Ending" until the cluster has recorded the end. It repeats its request at every ingest node for up to 3 min. It cannot end a show that another device is sending, but any device with the key can end one whose host is away. |
+| The page is reloaded | It continues the same broadcast, with the same camera and mute. It starts no new one, and waits for the seller if the browser opens another camera. |
+| The page is closed | Viewers see that the host is away until `--idle-timeout`. |
+| The cluster has committed nothing for 2 s | The page shows "Reconnecting" in place of "Live". |
+| The node has answered no request for a report for 5 s | The page shows "Unconfirmed" in place of "Live", and keeps sending. |
+| No edge can serve the channel | The page warns that viewers cannot see the show. |
+| The system ends or mutes the camera or the microphone | The page names the device, and opens it again as soon as it can. It never changes to another camera by itself. |
+| An operator ends the broadcast or revokes the key, or another host is live | The page stops and says why. |
+
+The page gets its viewer count from a router. A router with `--location` knows only the edges that it monitors, for that count and for the warning.
+
+At the end, ffmpeg 9.0 prints "Failed to read response from DELETE", which is harmless.
