@@ -35,6 +35,8 @@ type audioTrack struct {
 	arrivalTime, lateSince int64
 	// The newest hole in the mapped times lasted from holeStartTime to holeEndTime.
 	holeStartTime, holeEndTime int64
+	// hasOmission reports that the newest frame was not output.
+	hasOmission bool
 }
 
 // measureAudio returns the duration of a frame, if it is usable audio.
@@ -92,11 +94,13 @@ func (c *Classifier) outputAudio() {
 			track.shift = c.timeline.shift + track.originShift
 		}
 		if !track.hasStarted && !c.isNearVideo(frame.DecodeTime+track.shift) || track.hasStarted && c.isAudioLate(frame.DecodeTime) {
+			track.hasOmission = track.hasStarted
 			continue
 		} else if track.hasStarted {
 			c.updateAudioShift(&frame)
 		}
-		if frame.DecodeTime += track.shift; hasVideo {
+		frame.DecodeTime, frame.FollowsLoss = frame.DecodeTime+track.shift, track.hasOmission
+		if track.hasOmission = !hasVideo; hasVideo {
 			c.frames = append(c.frames, frame)
 		}
 		track.hasStarted, track.latestTime = true, frame.DecodeTime

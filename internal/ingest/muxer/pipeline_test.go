@@ -187,7 +187,10 @@ func (f storedFrame) captureTime() int64 {
 
 // readStoredFrames returns the source's frames by identity. It checks that none is stored twice, and that tracks have
 // no jump between discontinuities.
-func (p *pipeline) readStoredFrames() map[string]storedFrame {
+func (p *pipeline) readStoredFrames() map[string]storedFrame { return p.readStoredFramesWithin(0) }
+
+// readStoredFramesWithin lets audio jump by up to audioTolerance, as it does after silence whose duration is rounded.
+func (p *pipeline) readStoredFramesWithin(audioTolerance int64) map[string]storedFrame {
 	stored, previous := map[string]storedFrame{}, map[int]storedFrame{}
 	for index, record := range p.records {
 		hasAudio := false
@@ -210,7 +213,8 @@ func (p *pipeline) readStoredFrames() map[string]storedFrame {
 					continue
 				}
 				if last, isFound := previous[frame.Track]; isFound {
-					require.Equal(p.t, last.DecodeTime+int64(last.Duration), frame.DecodeTime, "track %d in %v", frame.Track, record.Position)
+					tolerance := map[int]int64{media.AudioTrack: audioTolerance}[frame.Track]
+					require.InDelta(p.t, 0, frame.DecodeTime-last.DecodeTime-int64(last.Duration), float64(tolerance), "track %d in %v", frame.Track, record.Position)
 				}
 				// Silence before the encoder's first audio ends within one frame of it.
 				if _, isFound := previous[frame.Track]; isFound || readIdentity(frame.Data) != "" {

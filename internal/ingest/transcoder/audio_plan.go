@@ -13,6 +13,8 @@ const (
 	firstAudioPosition = 10_000
 	// audioTolerance is above the rounding of positions, and below the shortest AAC frame.
 	audioTolerance = 5
+	// maxAudioInterval is between the durations of one and of two encoded frames, at either sample rate.
+	maxAudioInterval = 35
 	// audioPreroll is the audio that a new encoder gets again, so that its first new frame continues the old one's last.
 	audioPreroll = 200
 	// These bound the audio that waits for ffmpeg, and that which waits for its video.

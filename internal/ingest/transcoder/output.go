@@ -17,6 +17,12 @@ type Output struct {
 	Delay time.Duration
 }
 
+// encodedAudio is an audio frame with its position.
+type encodedAudio struct {
+	Output
+	position int64
+}
+
 // Status says what limits a Transcoder. Only UndecodableShare is the host's fault, and video that the host does not send is in no field.
 type Status struct {
 	// Delay is that of the newest frame or of an overdue one, without the wait for or behind frames that the host sent in a burst.
@@ -109,7 +115,9 @@ func (t *Transcoder) resolveResult(received *result, now time.Time) []Output {
 			return nil
 		} else if decodeTime, isNew := t.audio.resolveOutput(received.Index); isNew {
 			frames := []media.Frame{{Track: media.AudioTrack, DecodeTime: decodeTime, Data: slices.Concat(received.payloads...)}}
-			t.pendingAudio = append(t.pendingAudio[max(len(t.pendingAudio)-maxAudioFrameCount, 0):], Output{Format: media.Format{AudioConfig: t.audioConfig}, Frames: frames})
+			t.pendingAudio = append(t.pendingAudio[max(len(t.pendingAudio)-maxAudioFrameCount, 0):], encodedAudio{
+				Output{Format: media.Format{AudioConfig: t.audioConfig}, Frames: frames}, t.audio.outputPosition,
+			})
 		}
 		return t.releaseAudio()
 	default:
@@ -151,13 +159,15 @@ func (t *Transcoder) resolveFrame(received *result, now time.Time) []Output {
 	return append(t.releaseAudio(), Output{Format: t.describeFormat(), Frames: frames, Delay: t.load.delay})
 }
 
-// releaseAudio returns the audio that starts before the end of the output video, without that beside lost video.
+// releaseAudio returns the audio that starts before the end of the output video, without that beside lost video. The
+// positions count the host's samples, so they show every frame that was dropped here or by ffmpeg, whatever the timestamps say.
 func (t *Transcoder) releaseAudio() (outputs []Output) {
 	for t.keyframes.HasStarted && len(t.pendingAudio) > 0 && t.pendingAudio[0].Frames[0].DecodeTime < t.keyframes.EndTime {
 		next := t.pendingAudio[0]
 		t.pendingAudio, t.format.AudioConfig = t.pendingAudio[1:], next.Format.AudioConfig
 		if next.Format = t.describeFormat(); next.Frames[0].DecodeTime >= t.audioStartTime-audioTolerance*ticksPerMillisecond {
-			outputs = append(outputs, next)
+			next.Frames[0].FollowsLoss = t.releasedAudioPosition > 0 && next.position-t.releasedAudioPosition > maxAudioInterval
+			outputs, t.releasedAudioPosition = append(outputs, next.Output), next.position
 		}
 	}
 	return outputs

@@ -106,7 +106,8 @@ type Transcoder struct {
 	keyframes                       pacer.KeyframeSchedule
 	nextOutputIndex, audioStartTime int64
 	audioConfig                     []byte
-	pendingAudio                    []Output
+	pendingAudio                    []encodedAudio
+	releasedAudioPosition           int64
 	isAudioStalled                  bool
 	load                            loadMeter
 	// rejected measures the frames whose pictures the decoder did not output.

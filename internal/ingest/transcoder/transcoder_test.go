@@ -342,6 +342,22 @@ func TestAudioKeepsItsTimesAndHolesAndWaitsForItsVideo(t *testing.T) {
 	}
 }
 
+func TestAudioFrameThatFFmpegOmitsIsADeclaredLoss(t *testing.T) {
+	runStreamTest(t, func(t *testing.T, s *testStream) {
+		for index := range int64(20) {
+			s.write(media.Frame{Track: media.AudioTrack, DecodeTime: index * audioFrameDuration, Duration: audioFrameDuration, Data: []byte{1}})
+		}
+		s.writePictures(30)
+		s.encodeFrames(30)
+		s.audio = slices.Delete(s.audio, 3, 4)
+		s.encodeAudio(len(s.audio))
+		require.Len(t, s.sound, 19)
+		for index, frame := range s.sound {
+			require.Equal(t, index == 3, frame.FollowsLoss, "frame %d", index)
+		}
+	})
+}
+
 func TestVideoOfABurstWaitsForItsAudioUnlessThatHasStalled(t *testing.T) {
 	for _, audioDelay := range []time.Duration{300 * time.Millisecond, time.Minute} {
 		runStreamTest(t, func(t *testing.T, s *testStream) {

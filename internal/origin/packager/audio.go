@@ -1,6 +1,7 @@
 package packager
 
 import (
+	"cmp"
 	"slices"
 
 	"vaselka/internal/media"
@@ -10,19 +11,15 @@ import (
 // that ingest accepts, so audio that is only late is kept.
 const maxAudioLag = 1300 * media.Timescale / 1000
 
-// maxAudioHoleFrameCount is the number of frames by which a muxer corrects the drift of an audio clock. A longer hole is a loss,
-// as is any that the frame after it declares.
-const maxAudioHoleFrameCount = 2
-
 // takeAudio removes and returns the audio of the part that ends at endTime. Browsers play only where every track has
-// samples, so missing audio becomes silence.
+// samples, so missing audio becomes silence. Any hole with room for a frame is a loss.
 func (s *session) takeAudio(endTime int64) []media.Frame {
 	arrived := s.audio.frames[:s.audio.countFramesBefore(endTime)]
 	var frames []media.Frame
 	for _, frame := range arrived {
 		if frame.DecodeTime >= s.audioStartTime {
 			// The interval from the previous frame's start includes that frame, and may be rounded.
-			if frame.FollowsLoss || frame.DecodeTime-s.audioStartTime > (2*maxAudioHoleFrameCount+3)*int64(frame.Duration)/2 {
+			if frame.FollowsLoss || frame.DecodeTime-(s.audioStartTime-1) >= 2*int64(cmp.Or(s.silentFrame.Duration, frame.Duration))-alignmentTolerance {
 				s.recordAudioLoss()
 			}
 			frames = append(s.appendSilence(frames, frame.DecodeTime), frame)
@@ -57,10 +54,11 @@ func (s *session) takeAudioLoss() bool {
 	return !s.hasUnmarkedAudioLoss
 }
 
-// appendSilence appends the silent frames that fit between the last packaged audio frame and endTime.
+// appendSilence appends the silent frames that fit between the last packaged audio frame and endTime. Their
+// duration is rounded, so the last may end up to alignmentTolerance later.
 func (s *session) appendSilence(frames []media.Frame, endTime int64) []media.Frame {
 	for frame := s.silentFrame; frame.Data != nil; frames = append(frames, frame) {
-		if frame.DecodeTime = s.audioStartTime - 1 + int64(frame.Duration); getEndTime(&frame) > endTime {
+		if frame.DecodeTime = s.audioStartTime - 1 + int64(frame.Duration); getEndTime(&frame) > endTime+alignmentTolerance {
 			break
 		}
 		s.audioStartTime = frame.DecodeTime + 1

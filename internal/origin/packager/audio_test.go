@@ -68,7 +68,7 @@ func TestLateAudioResumesAfterSilence(t *testing.T) {
 }
 
 func TestLostAudioIsMarkedOnceAtTheNextKeyframeAndLosesNoVideo(t *testing.T) {
-	for duration, expectedCount := range map[time.Duration]uint64{time.Millisecond: 0, 100 * time.Millisecond: 1, time.Second: 1, 6 * time.Second: 1} {
+	for duration, expectedCount := range map[time.Duration]uint64{0: 0, time.Millisecond: 1, 100 * time.Millisecond: 1, time.Second: 1, 6 * time.Second: 1} {
 		var runs [2]*simulator
 		for index := range runs {
 			s := newSimulator(t, getDefaultSettings())
