@@ -70,3 +70,10 @@ One run for each case, over RTMP. The pictures showed their index, and came from
 | ffmpeg 5.1 in real time, which holds its audio back too; from 2 s | 15 pictures are lost, or 21 if they pass through | 16, or 22 |
 
 In the last case, a still of 1.3 s is at the limit for a silence. It lost nothing in `219071b`, and now lost those 16 or 22 pictures.
+
+## The two seeds
+
+A picture was late if its time lay over 300 ms before the end of the pause. But its presentation time was also pushed by two things that this rule did not see:
+
+- In seed 852, the picture before it followed the pause by a whole frame interval, and a lookahead's pace passed that delay on. The pace now ends at 300 ms after a picture's own time.
+- In seed 7008, a pause within an open group ended earlier than the previous one, which had included the reorder delay. The end of a pause now never moves back.

@@ -130,7 +130,7 @@ func (c *Classifier) detectPause(t *videoTrack) {
 	}
 	t.lookaheadEndTime = c.now + maxTrackLead
 	t.isPauseAssumed = decodeTime-t.displayed.decodeTime > c.audio.receivedDuration-t.displayed.audioDuration+MaxOverlap
-	t.decodeTime, t.pauseTime = decodeTime, decodeTime+int64(pause.CompositionOffset)
+	t.decodeTime, t.pauseTime = decodeTime, max(t.pauseTime, decodeTime+int64(pause.CompositionOffset))
 	t.outputTime, c.frames = max(t.outputTime, t.pauseTime), append(c.frames, pause)
 }
 

@@ -217,7 +217,8 @@ func (c *Classifier) mapPicture(t *videoTrack, next *picture, arrived arrival, m
 		if !c.hasLookahead(t) || c.now >= t.lookaheadEndTime || t.outputTime == t.pauseTime {
 			interval /= catchUpSpeed
 		}
-		t.outputTime = max(mappedTime, t.outputTime+max(interval, MinPictureInterval)+missingDuration/catchUpSpeed)
+		pacedTime := min(t.outputTime+interval, mappedTime-missingDuration+MaxOverlap)
+		t.outputTime = max(mappedTime, max(pacedTime, t.outputTime+MinPictureInterval)+missingDuration/catchUpSpeed)
 		next.presentationTime = t.outputTime
 	}
 	if t.batchDuration = min(t.batchDuration+t.frameInterval, maxTrackLag); arrived.arrivalTime != t.latest.arrivalTime || next.Duration == 0 {

@@ -127,7 +127,8 @@ func buildRandomStream(seed uint64) randomStream {
 
 func TestEachPictureIsForwardedOnceAndInOrderOrCoveredByAMark(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{1480} // It has late B-frames after a long still.
+	// These have late B-frames after a long still, and pictures that follow a pause at the limit of their overlap.
+	seeds := []uint64{1480, 852, 2640, 7008}
 	for seed := range uint64(*seedCount) {
 		seeds = append(seeds, seed)
 	}
