@@ -50,3 +50,13 @@ from 40% of the quota. With a quota of 128 MiB, 20 channels then ran for 220 s w
 ## What went wrong
 
 The first version broke the comparison of the two players' cores: the Go player extends the oldest revision in its status, and the port outside its core.
+
+## Overlapping updates, and cues at the limits
+
+- One request takes effect at most once. If two updates overlap, each attribute keeps the value of the request that arrived later,
+  to within the time that one message takes from a control node to the writer. If a failover hides their order, the delayed one gets 503.
+  An update that a later one has overtaken still gets a revision, which a further one with the later values replaces on the same frame.
+
+A start or an update gets a 429 at any of these limits, and then has no effect. If a fault leaves that uncertain, it gets 503.
+An end is always accepted. A native encoder's own cue is dropped instead,
+except at the limit of webhooks. In a broadcast with over 32 cues, it is also dropped while a new writer cannot read the used IDs from etcd.

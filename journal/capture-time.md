@@ -129,3 +129,14 @@ the transcoder, where dating the frames again would have needed a second clock. 
 ## A node that is paused before the first keyframe
 
 A node that is paused for over 1 s before a connection's first keyframe skips to the last keyframe of the backlog, and publishes nothing if the host has left. Pictures before a pause of the video in that backlog are dated by the audio that follows them, to about 0.5 s. Only Linux reports the time in the listen queue.
+
+## Dates across nodes, and backlogs
+
+`EXT-X-PROGRAM-DATE-TIME` is the time at which a segment's first frame was captured, however late that frame arrived. The
+first node that receives a frame decides its date. For a native encoder that node is the writer, and the next writer continues
+its clock after a takeover. A broadcast keeps the clock of its first dates: if its host moves to a node whose wall clock differs by
+over 0.4 s, the writer shifts the new dates by that difference. A new writer keeps that clock too, if it had exchanged pings with the previous one.
+
+After a silence, an encoder often sends a backlog of old frames. At each old keyframe, the writer waits up to 400 ms for a newer
+one, but not beyond the time at which the next gap is due. The part of a backlog that arrives at once is therefore skipped, and the
+rest is published. A native encoder keeps its backlog itself, and skips to live behind a discontinuity when that backlog is 6 s old.

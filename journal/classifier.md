@@ -102,3 +102,17 @@ It judged the decoded pictures and audio of time-coded sources, over RTMP, SRT a
 | The same, transcoded | 117, 225, 205 | 122, 80, 90 |
 
 - **The cost of not repairing in place:** without a transcoder, a still of 1.5 s within a group of B-frames now loses video and audio up to the next keyframe, behind gaps.
+
+## The resulting rules for pauses
+
+Video that is overdue while audio continues has paused, or is late. A published still cannot be taken back, so the node first
+waits for up to 1.25 s, and the parts are late meanwhile. It waits only 200 ms for a WHIP host, and for video without B-frames
+that has resumed on time after an earlier pause.
+
+| The video | Result |
+|---|---|
+| Pauses or is late for up to 1.25 s | Nothing is lost. In a stream that passes through, a pause within a group of B-frames moves to the end of that group, so the pictures after it come early. |
+| Pauses for longer, or has a low frame rate | The last picture stays, and audio continues. |
+| Then sends pictures from before that pause, because they were delayed or in the encoder's lookahead | They are lost, behind a discontinuity. The audio of their time has been published, so they could only be shown with wrong dates. |
+| Then continues its timestamps where they stopped | It is shifted to its audio after 0.6 s, and nothing is lost. An encoder with a lookahead loses 3.1 s of pictures first. A lag of under 0.8 s stays. |
+| Pauses without audio | A first pause of over 1.3 s is a loss. For 10 s after a pause, a silence of up to that length counts as another, once it has lasted 1.4 s. If it was a stall, video resumes at a keyframe behind a discontinuity, with its true dates. |

@@ -77,3 +77,14 @@ of the previous broadcast's 16 s window.
 With the writer, a store and a control node cut off in a cluster with arbiters, ending a cue got 503 after 6.0 s, where `87da2dd` gave 202 after 1.5 to 2.5 s. A stalled writer had stopped listing gaps, so that a running host
 is not reported away, and no record was left to carry the end. A gap for the cue's sake would bring that report back, and no viewer would get it. The writer now says that it holds the command, which makes an end pending: 202 after
 3.1 s, also 8 s into the partition. A start or an update still gets 503, because its answer is the committed cue. One deadline now covers all steps of such a request; the read of the channel had added a second.
+
+## What each change waits for
+
+| Change | It is pending until | Meanwhile |
+|---|---|---|
+| Starting, updating or ending a cue; ending a broadcast | etcd has recorded it | Viewers get the change, also while etcd is down. The loss of two of the channel's stores would undo it. An end is pending too while a writer that is cut off cannot commit it; viewers then do not get it. A request that it would make fail gets 503, and a repeated end 202. |
+| Revoking a stream key; deleting a channel | The channel's writer has applied it, and etcd has recorded the end | The broadcast may still be on the air, but no other can start with the key. |
+| Making a channel private, suspending it, or revoking a viewer | The channel's writer has applied it, and etcd has recorded a suspended broadcast's end. Success follows 2 s later. | An edge that is cut off from etcd serves the channel as before. |
+| Changing the retention or the thinning | The archive has stored it | It has its effect, and a deletion of the channel would undo it. |
+| Revoking an admin token | Every control node has confirmed it | A node that is cut off from etcd accepts the token. |
+| Every change | A majority of etcd's witnesses has stored it | It has its effect, and a restored disk of a control node could undo it. A restore, a new admin token and a repeated creation get 503. |

@@ -129,3 +129,35 @@ and compressing their playlists.
   took 48 µs per viewer-part on one channel, and 68 to 69 µs on 30 channels with churn. So many channels stay within 1.5
   times the cost of one only from about 42 viewers per channel. Subscribing to single rungs would lower that.
 - A real network card was not measured.
+
+## Every limit of the server
+
+| Limit | Value | When exceeded | `reason` |
+|---|---|---|---|
+| TLS handshake; one request head | 10 s | Reset | `read_timeout` |
+| Wait for a TLS handshake to start | 600 ms | Reset | `handshake_backlog` |
+| Time in which a client acknowledges none of its output | 30 s | Reset | `write_timeout` |
+| Requests older than 30 s that still make progress | 128 per worker | Reset | `write_timeout` |
+| Memory that only unanswered requests keep alive, such as media that the edge has dropped | An eighth of the heap limit | The connections that hold the most are reset | `memory_limit` |
+| Connection without a request | 5 min on an edge, and 1 min on a router. An HTTP/2 client can ask for 5 s. | GOAWAY or close | `idle_timeout` |
+| Request head | 16 KiB | 431 | `protocol_error` on HTTP/1.1 |
+| Request body | HTTP/2 discards 64 KiB; HTTP/1.1 reads none | The response is sent, and the stream or connection ends | |
+| Concurrent requests per connection | 100 | `REFUSED_STREAM`; an HTTP/1.1 pipeline closes after the 100th | |
+| HTTP/2 frames that request nothing | 1,000 per second | GOAWAY `ENHANCE_YOUR_CALM` | `flood` |
+| Reset requests that are still held | 200 | The same | `flood` |
+| Header block | 64 KiB encoded, 1 MiB decoded | The same | `flood` |
+| Input per turn of a connection | 16 KiB, as read and after HPACK decoding | The rest waits for the other connections' turns | |
+| Connections | The open-file limit minus 512 | The edge samples the connections that are not playing, and resets the one that has been idle longest. | `connection_limit` |
+| Requests in progress | 32,768 per worker | Each connection gets only 8 | |
+| Errors per connection | 20 per second | Further ones are delayed by 250 ms | |
+| Requested channel names that do not exist; after requests for 256 channels that are off the air, those too | 128 at a time; on a router, 4,096 requests | 503 `overloaded`, never for a live channel | |
+| Connections of one `viewer_id` with a request in the last 3 s, in all channels. A cache's do not count. | 16 | 429 `viewer-limit` | |
+| Channels opened by one connection | 8, once half of the memory is taken | 503 `overloaded` | |
+| Rungs that the edge receives for one connection | One, and 12 for each that it downloads. A new connection gets three in advance, or one while others close without having used theirs. | The edge fetches only the parts that it requests, each in one round trip to the parent | |
+| Collections of `/metrics` | 10 per second | Requests share the next one | |
+
+`reason` is the label of `vaselka_http_closed_connections_total`. A client that does not read holds at most one
+unwritten batch, of 16 to 256 KiB, and references to shared responses. There is no limit per client address, because
+caches and mobile carriers put many viewers behind one. A client that plays on thousands of connections, or opens thousands a second, looks like a crowd,
+so filter such sources in front of the edge. Thousands of connections that request media at once and never read also count as a
+crowd for about 2 s, in which the other viewers lose bitrate.

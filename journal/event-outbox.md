@@ -76,3 +76,12 @@ An ended broadcast is served for 17 s: its window of 16 s, and 1 s for edges to 
 stay retrievable for 17 s more. If the next broadcast starts in the first 17 s, viewers get the ended playlist until the new one has a record. If it never gets one, the
 key returns to the ended broadcast for another 17 s. The new broadcast sends no record to its stores before etcd has its ladder, so
 a takeover can tell that it is empty even if two of those stores are lost.
+
+## Retries, and a full outbox
+
+- Unless the receiver answers with a 2xx status within 5 s, the event is sent again, after a delay of 0.5 s to 1 min. After 10 s, the
+  other control nodes try too. Channels do not wait for each other, so the receiver may get a request for each at once.
+- An event waits in the channel's log while etcd is down, and then in etcd's outbox until the receiver accepts it. It does so
+  while any control node has a URL, even one that is down. If none has, events are discarded.
+- A full outbox drops nothing. It refuses changes of cues, and a host's absences and delays are reported as their net change once the channel's backlog
+  has been delivered. They are also coalesced for a channel with 16 undelivered changes while etcd is 75% full, and beyond 1,024 events in one outage of etcd.

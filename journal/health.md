@@ -74,3 +74,29 @@ Health took every long interval at the writer for the host's, also when the node
 in one report and on one clock, and the first stage that has half of the writer's interval gets the blame. Comparing only the writer's report with the node's input was not built: the reports are up to 1.25 s apart,
 so the start of each stall of an uplink would have been the cluster's. That time is now `unknown`. A stopped camera made the transcoder look late, because its newest picture only aged; its figures now omit missing
 video, and the age of the newest picture is a finding of its own.
+
+## What one report weighs
+
+An edge limits a connection's time on time, and its missed time, each to the time
+since its first report. So a false report weighs at most as much as one viewer in either direction. Health and alerts count one stall in 2 s for
+each viewer at a client address, and one in 8 s from an address without a viewer.
+
+## Each condition
+
+| Health | Condition |
+|---|---|
+| `offline` | The channel has no broadcast. |
+| `cluster` | The writer does not report, a commit takes over 0.3 s, or no edge or no router is up. |
+| `cluster` | No frames arrive, and the node that held the host's connection has stopped, was cut off from the origins, or could not transcode the stream. The same holds if that was an ingest node and none is up. |
+| `host` | That node has reported that the host left, or sent invalid input. |
+| `unknown` | No encoder is connected, and no node has recorded why, as when a native encoder stops during a takeover. |
+| `host`, `cluster`, `unknown` | Frames reach the writer over 0.5 s apart. The host's node measures them as they enter and leave it, which names the host, the transcoder or the path to the writer. Until its report shows the interval, the health is `unknown`. |
+| `cluster` | An edge has been unable for 1 s to confirm that it is current. If the same is true of its relay, the reason names the relay. |
+| `host`, `cluster` | The host sends audio but no picture for 3 s, or frames that cannot be decoded. The uplink or the transcoder is over 0.5 s behind, the transcoder drops frames, the ladder is incomplete, the SRT latency is too high, or keyframes are too rare. |
+| `network` | Over 5% of viewers have had no picture, over 5% of their reports show a stall, or deal reach is under 75%. A small audience must show a larger share of problems to count. Check the edges' public URLs and network links, and any CDN. |
+
+The last row uses the reports that players have attached to their requests in the last 8 s, in the
+standard CMCD format. A player that sends no CMCD is not counted. A stock player counts as having no picture if it reports that it is
+starting up (`su`) for over 2 s.
+
+In a cluster of over 300 nodes, control nodes take fewer reports, and a silent node can show as `up` for up to 5 s.

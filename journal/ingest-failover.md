@@ -166,3 +166,19 @@ In virtual time, with one paused and two partitioned origins, the encoder reache
 The same symptom had a second cause, which showed in 5 of at most 1,800 runs of a cluster in virtual time: the backoff of up to 450 ms followed every attempt, also a refused
 connection. With three stopped origins, a round took up to 1.8 s. An attempt that opens no connection is now followed by a delay only once per round
 (`TestStoppedOriginsDoNotDelayTheReturnToARecoveredOne`).
+
+## The native encoder's timeouts
+
+The origin sends a heartbeat after 50 ms without a message, and the encoder after 500 ms. After an acknowledgement the origin waits for 155 ms, or 210 ms without viewers, if the hello allows that.
+
+The encoder keeps entries until they are acknowledged. If its connection is reset, or is silent for 300 ms (after an acknowledgement 370 ms, or 430 ms without viewers), it connects to the next
+origin at once. That origin forwards the connection to the writer, or takes the channel over if the writer does not answer. An
+encoder that is being forwarded connects directly to the writer after 5 s.
+
+An origin that does not answer an attempt is skipped until it answers a probe in the background, so it delays no attempt at another.
+If silences recur, or such a probe is slow, the 300 ms timeout grows to at most 2.4 s, as TCP's does in RFC 6298. After three failed attempts in a row, the
+encoder backs off between attempts until it gets an acknowledgement. It sends a new writer up to 4 s of unacknowledged frames: the
+first second at once, and the rest at twice real time.
+
+With regions, the encoder keeps to the addresses of the first region that answers, and probes the others after a failure. It moves to the nearest
+when its own region's origins are all silent or stopped, answer `isolated`, or have not accepted it for 10 s.

@@ -35,3 +35,16 @@ If etcd and all origins are silent together, nothing tells a partition from a fr
 If the origins' machines refuse the connection, their processes are probably restarting. A firewall can refuse too, so that
 only postpones the decision, by 30 to 90 s. An election in etcd renews every lease, so an election in the first 3 s of an outage of all
 origins can release hosts too.
+
+## The resulting rules
+
+An ingest node is in contact with the cluster while its frames are committed, or while origins of two zones answer it. One is
+enough if all origins are in that zone. After about 3 s without contact, the node decides whether the fault is its own. If it is,
+the node disconnects its hosts with `unavailable`, refuses new ones and fails `/healthz`, so that encoders reconnect to another
+node. It recovers as soon as it has contact again.
+
+| What the node finds | Its decision |
+|---|---|
+| etcd shows that the origins have stopped renewing their leases | All origins are down. The hosts stay connected, and their shows continue when an origin returns. After this finding, the two below take about 10 s, so that an election in etcd ends no show. |
+| etcd shows that the origins are running | The node is cut off, unless the origins of one zone answer it. |
+| etcd does not answer either | The node is cut off, alone or with its zone. If the origins' machines still refuse or accept connections, as when the whole cluster restarts or is paused, it first waits for at least 30 s. |

@@ -68,3 +68,25 @@ Parts then had no audio, and a browser plays only where both tracks have samples
 | **Silence after 1.3 s without audio, and in any hole once audio resumes** | Chosen. A browser may stall once, for about a second. |
 
 The silent frame is an AAC block without scale factor bands, built for the session's channel configuration.
+
+## The resulting rules
+
+| Event | What the playlist shows |
+|---|---|
+| No frames arrive for up to about 1.3 s, or 1.2 s with B-frames | The parts are late, and nothing is lost. |
+| No part is completed for 1.5 s, and no frame arrives for 1 s | The segment ends early, and one gap segment follows each second. |
+| The cluster holds the frames back: the encoder's origin was silent or has failed as a forwarder, or the writer lacks CPU time | Nothing new. Gaps start only after 4.5 s, or up to 35 s while the lack lasts, so a running host is not reported as away. |
+| Frames resume | A discontinuity, and then a keyframe. If the host is still late, its date is earlier than the dates of the gaps. |
+| No part is completed for `--idle-timeout` (3 min) | `EXT-X-ENDLIST`. The next encoder starts a new broadcast at the same URL. |
+| SRT or WebRTC cannot recover a video packet, or the transcoder loses pictures | A discontinuity at the next keyframe, after gaps if that takes long enough. A group of B-frames is published whole or not at all. If a WebRTC sender's reports count video of which nothing arrives, gaps start at once. |
+| The encoder discards over 0.6 s of both audio and video, and resumes with a keyframe | A discontinuity. |
+| The encoder disconnects or restarts | Gaps if it is away for long enough, and then a discontinuity. |
+| A second encoder uses the channel, and is no backup | Nothing. The second encoder is refused after 3 s, unless the first one is silent for 1 s in that time. Once the second has a part, the first is refused until it connects anew. Frames that were captured before the other encoder's newest part are dropped. |
+| Timestamps jitter, repeat, wrap or jump, or audio has another time origin | Nothing |
+| Audio arrives late for a while | Audio that is over 1.3 s behind becomes silence. Audio that stays late is shifted, and is in sync again once it has caught up. |
+| The picture size or another codec parameter changes | A discontinuity and a new init section at the next keyframe. Changed audio is silent until then. |
+| One rung is 300 ms behind the others, or a native encoder skips one of its frames | That rung has gaps until a segment starts with its keyframe. |
+| One track of an RTMP, SRT or MP4 host stops for 4 s while others continue | A discontinuity at the next keyframe. From there its rung carries the nearest track, until its own returns. |
+| Audio stops or is lost while video continues | Silence takes its place once audio resumes, or after 1.3 s, during which a browser may stall. The next segment that starts with a keyframe follows a discontinuity, and no video is lost. One missing frame is enough, unless the host's timestamps jitter by more. |
+| The audio's clock drifts against its timestamps | Nothing. One frame of silence is added, or one frame omitted, each time that the drift reaches a frame. |
+| A keyframe is missing | One segment starts without `INDEPENDENT=YES`, and nothing is lost. |

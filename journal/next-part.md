@@ -44,3 +44,9 @@ bytes as it sends. Reading, decrypting, checking and storing those is 16% of one
 **floor is about 1.26**. The rest was playlists 8%, the subscriptions' logic and goroutines 16%, requests whose paths miss the cache of decoded ones 3%, and cold caches.
 
 Not done: skipping the wake-up of wait lists for a barrier that no request needs, and payload buffers that are not zeroed. Each is worth about 3% of one channel's cost.
+
+## The format
+
+- `_HLS_skip=NEXT` is `ALL` for a player that has the playlist up to the requested part. If only that part is new, the answer is
+  `#EXTM3U` and one tag: `#EXT-X-VASELKA-NEXT-PART:MSN=7,PART=4,DURATION=0.2`. It adds `DATE` if the part starts a segment, `SEGMENT` with the duration of one that it
+  completes, and `SOURCE-DELAY` if that has changed. Every fifth segment starts with a playlist, and so does each of over 1 s.

@@ -44,3 +44,18 @@ So segments realign within one interval after a scene cut or a missing keyframe,
 
 A part does not wait for audio. It takes the audio that precedes its last video frame in the session's entry order.
 That order is the same in a replay, so the result is still deterministic, and a late audio encoder cannot delay video.
+
+## Keyframes, rung names and bitrates
+
+A segment waits for a late keyframe for up to 0.49 s beyond the target duration, and one that is short of 1 s by less than a frame and at most 50 ms is listed as 1 s. An interval over 1.3 s makes the playlist's target duration 2 s. With one over 2.3 s, some segments have no keyframe. Open GOPs and intra refresh are refused after 10 s.
+
+A stream that passes through is published once the node has seen its first keyframe interval. Its init sections declare
+its rotation and pixel aspect ratio, which the player applies. Browsers read the rotation once for each source,
+so a player other than the watch page's may miss a change, and shows no rotation in WebKitGTK. Firefox prefers the pixel aspect ratio of the SPS to that of an MP4 track.
+
+A rung is named after the shorter side of its picture, such as `720p`, and a second rung of that size is `720p-2`. The name lasts
+for the whole broadcast. If the host later sends fewer or smaller tracks, the rung carries the track that is nearest to it.
+Only if those copies would take the ladder over 80% of `--max-channel-mbps` do some names leave it.
+
+The bitrate that playlists advertise for a rung follows the mean of 16 segments, and is never below the one that the encoder
+declared. It also rises after any segment whose bitrate is above 125% of the advertised `BANDWIDTH`.

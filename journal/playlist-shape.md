@@ -18,3 +18,14 @@ sent five times a second to every viewer, so its size is part of the lowest rung
 | URL spelling | Lenient; canonical | Only the canonical spelling parses (no leading zeros, lower-case hexadecimal), so a CDN holds each part under one key. |
 
 The window later grew to 12 s, with delta updates: see [stock players](stock-players.md#the-window).
+
+## Tags for players that read one playlist for all rungs
+
+A rung that a host adds lists the earlier segments as gaps, under the `EXT-X-MAP` of its first media. These tags of
+our own serve players that read one playlist for all rungs:
+
+| Tag | Meaning |
+|---|---|
+| `#EXT-X-VASELKA-OTHER-INIT-ID:ID` | The other rungs' init sections for this segment have that ID, and not the one in `EXT-X-MAP`. |
+| `#EXT-X-VASELKA-OTHER-DEPENDENT` | This segment starts with a gap here, and without a keyframe on another rung. |
+| `#EXT-X-VASELKA-LADDER-CHANGE:M` | A rung's name or bitrate last changed in segment M, which is still listed. |

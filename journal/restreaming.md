@@ -54,3 +54,16 @@ Retransmissions now have a budget, beyond which the connection fails.
 
 The first version took a keyframe with another SPS in band for the sign that a transcoder had not started the rung yet, and its unit test agreed. On a running cluster the target got 30 pictures of 72p before 240p,
 because such a rung has the lower rung's init section. The converter now compares the SPS's size with the ladder's.
+
+## What a target sees in each fault
+
+| Event | The target |
+|---|---|
+| The writer or an ingest node fails or drains, or a new timeline starts | Keeps its connection |
+| The relay drains | Reconnects once, within a second |
+| The relay fails | Reconnects once, after about 3 s, or once a control node that failed with it has been replaced, which takes 6 s more. Media is lost or repeated around the reconnection. |
+| The relay is cut off from the writer | Reconnects once, when that has lasted 6 s |
+| Another target is slow or down | Is not affected. One that accepts nothing for 15 s is disconnected, and so is an SRT listener that requests retransmissions at over four times the bitrate and 20 Mbit/s. |
+| etcd has no quorum | Keeps its connection, and can reconnect. No output starts, changes or moves. |
+| The relay is cut off from the control nodes, but not from the writer | Gets a second connection from another relay after about 3 s. The first relay stops 6 s after the cut, and until then can reconnect, or send a deleted output. If the writer lacks etcd too, only a suspension that reaches it stops that relay. |
+| The channel is suspended or deleted | Is disconnected within 2 s, and gets none of the media that waited for it |

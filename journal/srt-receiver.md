@@ -106,3 +106,17 @@ streams would start with a change of format.
 
 The first end-to-end test of padding could not fail. ffmpeg's null packets all have the same continuity counter, and only ones that count were accumulated.
 With those, 7 s at 50 Mbit/s grow the live heap of bfba07e by 62 MB, and the present one by under 1 MB.
+
+## The resulting rules
+
+On an uplink that is slower than the stream, SRT alone would lose a part of every keyframe. After such losses, the node
+therefore limits the encoder to the rate that arrives. Viewers then see about 8 s of video at a time, several seconds late, with
+skips between. To allow this, the node tells every encoder a latency of at least 8 s, which adds no delay.
+
+The node reads the first program of the MPEG-TS stream that has video, whose tracks and PIDs may change at any time. It never moves
+on from a program that has had video. A `discontinuity_indicator` in the video starts a discontinuity. Packets must
+have 188 bytes. The node uses the encoder's forward error correction (`packetfilter=fec`) if a group has at most 256 packets.
+It does not use bonding.
+
+Each connected host has its own queue in the kernel, so a flood at the port does not disturb a running show. On Linux, up to 64 flooding
+addresses and 64 of their ports get their own queues too. Some attempts of new hosts fail if they still share a queue with 200,000 packets a second.

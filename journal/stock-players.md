@@ -96,3 +96,11 @@ A delta update must keep everything within its 6 s, so listing more would have c
 
 Our player asks for the second row with values of `_HLS_skip`. A new parameter, or a choice by `User-Agent`, would need a change to every cache's key,
 and a new path would be a 404 on an edge that has not been upgraded yet.
+
+## Chromium's own client, and steering in browsers
+
+Chromium's own client needs a keyframe in every segment, and cannot start among gaps. If the watch page has to use that
+client, it waits for a suitable segment. Its playlists have no dates and no cues, because with dates it repeats a short segment. An edge
+recognizes it by its `Accept-Encoding`, which a proxy must pass on.
+
+Browsers do not get content steering by default, because Shaka and video.js stall on a failed pathway.

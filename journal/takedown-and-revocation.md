@@ -51,3 +51,14 @@ for the 5 minutes in which its dead ones stay open.
 
 Both players replace the prefix as they send a request, so their cores are unchanged. The first version stopped the page when a request that was held with the old token got its 403 after
 the renewal. `TestPlayersFollowRenewalsRevocationsAndTakedowns` found that. The page grew by 0.3 kB with Brotli.
+
+## An edge that is cut off
+
+| Case | Result |
+|---|---|
+| An edge is cut off from etcd, and the writer says that the channel is suspended | 403 |
+| An edge is cut off, and last heard from etcd that the channel was suspended | 503, because that may have been lifted |
+| An edge is cut off, and the writer has a revocation that it lacks | 503 for all named viewers of that private channel, who move to their backup edge |
+| etcd is down, and the edge has the writer's revocations | Everyone else keeps watching live |
+| A revoked viewer's token on a public channel | 403, but the channel still plays without a token |
+| 10,000 revoked viewers in a channel, or 100,000 in the cluster | A further revocation gets 429. Readmit viewers whose tokens have expired. |
