@@ -22,3 +22,20 @@ count fell and took the interval with it. A lease now promises the time of its s
 
 **Result.** 50 viewers who moved from one CDN to another and then to the edges counted as 47 to 51. In five windows of about 10 s, their viewer seconds were within
 0.3 to 2.0% of the truth. The archive integrates the count, so a broadcast's total lacks the count's lag at its end: at most 15 s of the last audience.
+
+## Results against the targets
+
+| Pathway | Cores | Deal reach | kbit/s | Hits |
+|---|--:|--:|--:|--:|
+| Direct | 5 | 94.1 to 94.2% | 3,053 to 3,079 | |
+| Varnish | 5 | 94.1 to 94.2% | 2,788 to 2,861 | 98.9% |
+| Varnish | 16 | 94.1 to 94.2% | 2,896 to 2,980 | 98.95% |
+| nginx | 5 | 93.9% | 2,926 to 2,944 | 98.9% |
+
+| Target | Result |
+|---|---|
+| Deal reach within 0.5 points of direct delivery | Met. |
+| Bitrate within 5% of direct delivery | Met through nginx, with 4%. **Missed through Varnish:** 7 to 9% on five cores, and 3 to 5.1% on 16. |
+| 99% hits | **98.9%** in 80 s, which include each viewer's uncached first playlist. |
+| Reports cost under 5% of an edge's work per viewer | A report on an open HTTP/1.1 connection takes 72 to 93 µs. From 450 viewers of a channel per edge, that is 2% of a direct viewer. **With 60 or fewer it is about 15%**, at up to 15 reports a second. |
+| Deal reach within 2 points 5 s after a CDN goes silent | Met: none of the first 6 s lost more than 1.4 points, or 1.6 if the CDN adds 500 ms instead. Four of these eight runs are invalid as measurements. |

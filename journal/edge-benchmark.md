@@ -188,3 +188,28 @@ of 8,000 viewers with `--server-cores 4 --cluster-cores 12 --capacity 12000`:
 | `inherit` | 60% of N, and then half as many again within 200 ms |
 | `starved` | A quarter of N, on an edge that is stopped for most of the time |
 | `small-audience`, `full-load`, and both with `retry-` | The origins' cost with 1,000 and N viewers; with a silent host |
+
+## Three releases compared
+
+`edgebench compare --window 4s` ran with hinted viewers of 720p over HTTP/2 and TLS, in interleaved
+rounds. It had six cores of a Zen 5 virtual machine whose other cores were busy.
+
+| Server | Viewers per core, round by round | CPU µs per viewer-part |
+|---|---|---|
+| Roofline: a bare loop that only sends prebuilt responses | 6,300, 6,553, 5,075, 4,657, 4,393, 4,880 | 21–30 |
+| **Edge** | **6,834, 5,126, 4,835, 5,406, 5,071, 3,962** | 24–34 |
+| Edge of the second release | 7,335, 5,161, 5,666, 6,446, 4,992, 4,992 | 21–30 |
+| Edge of the first release | 3,369, 2,711, 2,588 | 41–51 |
+| nginx from conda-forge, serving static files | 1,352, 1,727, 1,139 | 81–109 |
+| gohlslib | 748, 724, 577 | 201–251 |
+
+The part that contains a keyframe sets the limit. The goal of 4,000 is missed in one round of six, and depends on the processor: on Zen 3, an
+earlier version held 3,037 to 3,738. The edge holds about a tenth fewer viewers than the second release, whose playlists were 3.2 kB shorter.
+
+The next table is for 240p, on an otherwise idle Zen 5 virtual machine with six cores.
+
+| Server | Viewers per core | CPU µs per viewer-part |
+|---|---|---|
+| **Edge** | **8,747, 8,747, 8,471** | 20–22 |
+| Edge of the second release | 10,686, 9,404, 8,871 | 18–20 |
+| Edge of the first release | 6,595, 6,964, 6,617 | 27–29 |

@@ -55,3 +55,30 @@ With 10% of such clients, the others' p99 changed by -23%, -12% and +8% in 8 s t
 1,500 viewers, where they all fill their buffers during the measurement, it rose from 65 to 147 ms and from 70 to 115 ms,
 and the median from 31 to 38 ms. The likely cause is first use of memory for those buffers, which is slow in these
 virtual machines; that was not verified.
+
+## Further measurements
+
+These ran on Zen 5 virtual machines, three times each unless stated. Links were limited with `tc tbf` and a queue of 50 ms, under BBR. Bold figures miss their goals.
+
+| Quantity | Figure | Method |
+|---|---|---|
+| Router CPU per session start | 72 to 80 µs in cleartext, three quarters of it in the kernel; 380 to 418 µs over TLS, where a bare handshake takes 313 to 387. The first release takes 180 to 198 and 522 to 622. | `BenchmarkSessionStart` in `e2e/bench`, one processor and channel, alternating |
+| A router's selection among 1,000 edges for 20,000 channels, while an edge registers every 100 ms | 105 to 113 µs at p99, and 5% of a core at 2,000 sessions/s | `BenchmarkSelection` in `internal/delivery/router`, one core, three runs |
+| Edge CPU with 200 channels, compared with one channel | **1.5 times** (the goal is 1.3, and the floor about 1.26) | 2,000 TLS viewers of the reference mix; one pair of runs on a quiet machine |
+| Bytes beside the 300 kbit/s rung | 39 kbit/s, of which 18 are TCP and IP headers. `219071b` has 72. | 20 Go players over TLS, one run |
+| Edge memory per channel | 7.8 to 8.0 MiB | Resident size with 40 viewers of 1080p on 26 channels, and on one |
+| An edge with 2,400 TLS viewers of 720p suddenly gets half as many again, as in a failover | No late answer; longest delivery delay 165 to 202 ms; the last newcomer plays after 2.4 to 3.7 s | `edgebench stress`, `inherit` |
+| Three edges share one core with 7,000 viewers, which is at or beyond its capacity, and one is killed | No late answer, and a deal reach of 79 to 100%. The second release has up to 2,406 late answers, and 58 to 100%. | Cleartext, at most 360p; six alternating pairs |
+| The audience suddenly grows to four times its size, over TLS | Deal reach stays at 100% | `scenarios/overload-cpu.yaml` |
+| It then grows beyond what the edge's core can serve | Admitted viewers who swipe keep a deal reach of **96.8 to 97.9%** over the run. No answer is late. | The same; each swipe opens new connections |
+| Longest wait of a refused TLS viewer | **1.09 to 1.21 s** | `edgebench stress`, `overload`, 8,000 viewers of 720p |
+| The audience suddenly grows to 18 times its size, on an interface of 200 Mbit/s | No answer is late. Deal reach 3 s later is 98.8 to 99.6%, and the first viewers' worst second is **71 to 76%**. | `scenarios/overload-egress.yaml` over TLS without `--max-egress-mbps`; two runs on Zen 3, with queues of 5 and 50 ms |
+| The audience is twice what fits on that interface | 540 to 550 viewers are on time, admitted viewers who swipe keep a deal reach of 100%, and no answer is late | The same |
+| A zone is killed, or paused, while edges are 80% busy | The worst second loses 0.2 to 0.3, or 1.0 to 1.2 points of deal reach. It keeps 58 and 61%, or 52 and 56% of the bitrate, and **39%** or **35%** in a run whose host withheld CPU time. | `TestZoneLossAtPeak`, `TestZonePauseAtPeak`; 5,300 to 6,000 TLS viewers on 16 EPYC cores |
+| Bulk transfers fill the edge's interface of 200 Mbit/s | 200 viewers keep a deal reach of 98.1 to 100%, and the transfers about half of the link | 8 or 16 transfers with Reno, CUBIC or BBR; six runs on busy cores |
+| The audience grows to 18 and then 42 times its size, behind a link beyond the edge's machine | **31 to 37** answers are late | `tc tbf` on an `ifb` device, without `--max-egress-mbps`; busy cores |
+| A zone is lost while 1,000 small channels take most of eight cores | Deal reach 5 to 15 s later is 96.3 to 96.6%, of a ceiling of 98.6%. `219071b` has 0%. One run of each was invalid. | Six origins, 400 TLS viewers, frames of a fiftieth of their size, eight more cores for the generator; three alternating runs. `scenarios/faults/zone-loss-many-channels.yaml` is half of it. |
+| Those channels get four cores for 20 s | Deal reach in the second half is 83 to 97%, and all channels have resumed 3 s after it. `219071b` has 0%, and does not recover. | The same, with `taskset`. Most channels have no viewer. |
+| An overload of an edge ends | 90% of the bitrate is back within 5 s, and within 9 s without the flag | Both scenarios |
+| A link falls from 2,000 to 120 Mbit/s, and the edge has only its sockets' losses to go by | The worst second has a reach of 44 to 79%, and from 3 s on it is 98.2 to 99.8%. About 250 answers are late. The bitrate is back **11 to 14 s** after the link. | 200 viewers, a queue of 200 ms, seven runs |
+| Answers on steady links of 450 kbit/s with round trips of 60 to 200 ms | None is late through the edge. For 0 to 3 of about 3,200, TCP could send nothing in time. | 40 Go players over TLS through the packet shaper, four runs. Eight Chromium viewers had one in 1,100. |

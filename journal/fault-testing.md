@@ -107,3 +107,48 @@ after the bounded probes, the 450 ms hold and the player's gap fixes. All were v
 `docs/reference/promises.md` has these figures. The partition of a whole zone took 1,245 ms, against 670 ms in the earlier run; its
 cause was not traced, but that zone also holds an etcd member. One scenario first failed to start, because its machine's
 ephemeral ports begin at 16384 and one collided with a port that the launcher had chosen; it ran with `--base-port`.
+
+## Further measurements
+
+These are from commit `216c139` or earlier.
+
+Parts normally appear at a steady pace, so the longest interval between two of them shows how long a fault interrupted a channel. The figures
+are from one valid run of each file in `scenarios/faults/`, each on a virtual machine of its own with 4 or 8 cores, and with the origins' files
+in memory. Hosts withheld up to 9% of the CPU time. Bold figures miss their target.
+
+| Fault | Repetitions | Interval |
+|---|---|---|
+| Writer or store killed | 30 | 394 ms |
+| The same, with its disk emptied, replaced or corrupted | 24, in two runs | **491 ms** in one run, and 284 ms in the other |
+| Writer or store paused | 31 | 613 ms |
+| Writer partitioned | 35 | 734 ms |
+| Every node drained in turn; a channel's three stores | 5; 3 | 316 ms; 297 ms |
+| One zone of three killed, paused, partitioned or without power | 14 | 1.24 s |
+| Zones killed in quick succession | 12 | 659 ms, and no frame lost |
+| etcd and one store paused, killed or partitioned for 3 s | 18, in two runs | 241 ms, but **1.1 s** once, when the returning store took the channel over |
+| Writer and one store paused or partitioned, with or without a control node | 13 | 2.9 s |
+| Writer, store and control node cut off while a deal is marked as sold out there | 8, in two runs | **4.2 and 3.1 s** |
+| Writer cut off from relays and edges; slowed by 450 ms | 2; 2 | 1.6 s; 0.8 s |
+| An RTMP host's origin slowed by 450 ms | 1 | 1.4 s |
+| An ffmpeg host's ingest node cut off from the cluster; killed or cut off together with its zone | 2; 6 | 5.8 s; 6.8 s, with the host's reconnection |
+| Nine tenths of all CPU withheld for 20 s | 1 | Parts resume 0.6 s after it |
+
+The next table has the same interval for faults of the uplink of an ffmpeg host that sends 1.4 Mbit/s to an ingest node.
+
+| Uplink | RTMP | SRT |
+|---|---|---|
+| 92% of the stream's bitrate; 80% | 2.2 s; 2.5 s | 1.5 s; 2.4 s |
+| Nothing for 4 s, and then 110% | 3.9 s | 4.0 s |
+| 2 s more delay in each direction | 5.0 s | 1.5 s |
+| Every packet lost for 1.2 to 2.5 s, 20 times | | 2.3 s, and every loss is marked |
+| Largest error of a date in these runs | 27 ms | 91 ms |
+
+With eight hosts on recorded traces (`mobile-uplinks.yaml`), **3 of 1,267 dates were 1.0 s too recent**, which the checker counts as a violation.
+They were the first of a host that had reconnected over a slow uplink. The others were within 0.5 s. The longest interval there was 22 s, because these hosts cannot lower their bitrate.
+
+The two long scenarios have one valid run each.
+
+| Scenario | Result |
+|---|---|
+| `random.yaml`: 640 overlapping faults in 30 minutes | The recorded history had no violation of P1 to P4, with 690,000 timed requests. The run still failed with **one violation outside that history**, whose cause is unknown. |
+| `soak.yaml`: 575 short broadcasts in an hour, beside a transcoded host and clocks that drift by 200 ppm either way | No violation of P1 to P4, with 1.8 million timed requests. Deal reach was 99.1% of a ceiling of 99.3%, and dates were within 4 ms. Open files, disks and etcd's size stayed flat. Resident memory rose by **19% on control nodes**, from 65 to 77 MB, while etcd's Raft log filled, and by at most 5% elsewhere. |

@@ -64,3 +64,46 @@ The goal of 1.5 points under the ceiling is missed, at 2.1. The browser now equa
 Two samples of 500 simulated viewers were 1.5 and 1.8 points under their ceilings. Without the element's underflow and resume
 buffer they gained 0.17 points, and with half the display delay 0.02. On one seed whose gap was 2.4 points, the Go player held
 to the lowest rung still lost 1.7. Most of the gap is therefore what the ceiling leaves out, such as TCP, and not the choice of rungs.
+
+## Further measurements
+
+These are from commit `216c139` or earlier.
+
+`vaselka bench scenarios/browser.yaml --traces traces` ran with `viewers: 12` and seeds from 201, which tuning did not use. Each viewer watches
+for 80 to 90 s in Chromium 156 over TLS, on a trace drawn from the reference mix. Each run had an 8-core machine to itself, which was 23 to 76%
+busy. Four of 33 seeds are left out, because their runs were invalid; including them changes the distance to the ceiling by 0.02 points.
+
+| First visits, on 200 traces | All | `ghent-4g` | `lumos-5g` | `mahimahi-3g-4g` | `norway-3g` | `nyu-mets-4g` | `ucc-5g` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Viewers | 348 | 73 | 53 | 12 | 48 | 84 | 78 |
+| Deal reach | **92.8%** | 98.5% | 97.8% | 99.2% | 72.6% | 95.4% | 92.7% |
+| Ceiling | 94.7% | 99.6% | 98.1% | 99.7% | 76.9% | 97.1% | 95.6% |
+| kbit/s | 2,819 | 4,210 | 4,129 | 2,462 | 461 | 1,836 | 3,192 |
+
+A first visit is 1.95 points under the ceiling, with a standard error of 0.2, and so **misses the goal of 1.5**. The same viewers have the same deal reach in
+simulation, at 2,880 kbit/s. Most of the distance arises in heavy loss and on links slower than the lowest rung, and remains for a player that is held on that rung.
+The journal has the causes.
+
+The next table compares players on six of those seeds, which are 72 viewers on 62 traces. On each machine, the players ran one after another.
+
+| Player | Deal reach | kbit/s | Median stall ratio | Median startup |
+|---|--:|--:|--:|--:|
+| Ceiling | 95.91% | | | |
+| **The watch page, on a first visit** | **94.05%** | 2,920 | 0.23% | 0.88 s |
+| The watch page, cached | 94.00% | 2,900 | 0.20% | 0.83 s |
+| The Go player, simulated with a browser's costs | 94.09% | 2,971 | 0.00% | 0.56 s |
+| hls.js with whole segments | 87.10% | 1,961 | 3.6% | 1.19 s |
+| Shaka Player with parts | 75.91% | 361 | 0.25% | 1.50 s |
+
+The other players are the example pages, tuned for deal reach.
+Unlike the watch page, they are not charged for the download of their scripts. The page with its player has 22 kB with Brotli.
+
+Twelve browsers that start together compete for the processor, so the first row below has only four on each machine.
+
+| Seconds from the join of a first visit, median | First picture | Running deal | Goal |
+|---|--:|--:|--:|
+| Reference mix, 84 visits of 20 s | 0.70 | 0.60 | 0.7 |
+| Reference mix, the 348 visits above | 0.81 | 0.63 | 0.7 |
+| 450 kbit/s with round trips of 60 to 200 ms, 24 visits of 40 s on the shared machine | 1.62 | 1.33 | 2.5 |
+
+At 450 kbit/s, deal reach was 99.7%, and the first picture took 2.0 s at p95.

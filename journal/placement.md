@@ -283,3 +283,10 @@ zone only if its store there fails or drains, and no other origin in the zone ca
 Each origin limits the rate at which it changes the writers and stores of its channels. Channels that cannot commit or be watched come
 first, together with drains. Replacing failed stores comes next. Adding third copies and balancing load come last, at 50 changes a
 second in the whole cluster.
+
+## Further measurements
+
+| Quantity | Figure | Method |
+|---|---|---|
+| 300 synchronized channels and 5,000 TLS viewers, 6 origins | Six valid runs in a row: 0 to 3 takeovers in 75 s, and a deal reach of 98.8%. On a new virtual machine whose memory had never been written, the first run had **88 takeovers and 92.6%**. | `scenarios/many-channels.yaml` with `--workers 16`, servers on 14 cores of an idle machine, files in memory; each run |
+| 60 synchronized channels on 6 origins, with every process stopped irregularly for 55% of 45 s | 96 to 153 takeovers in 75 s, mostly in the first seconds of the stops and in the rebalancing after them. No violation of P1, P2 or P4; stopped edges answer late. | Three runs on four cores. They are invalid as timings, because the load generator was stopped too. |

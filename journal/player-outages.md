@@ -93,3 +93,20 @@ The player now holds the picture until it is at its target latency. That is no l
 A source that is 8 s late made every part look overdue. While no frame can be on time, the player extends its deadline by the
 recent peak of the path delay, and every rule then works unchanged. The extension ends with the first part that can be on
 time, so a short backlog costs no deal reach.
+
+## Further measurements
+
+These are from commit `216c139` or earlier.
+
+The next table gives the time from the end of an outage to a timely picture, for which the goal is 1 s. Each browser went through nine outages of 3 to 30 s,
+in which all packets were dropped in both directions. The round trip was that of loopback, and the machine was busy.
+
+```sh
+go test -tags e2e ./e2e/watch -exec 'unshare --net --map-root-user' -run '^$' -bench PageRecovery -benchtime 1x -timeout 20m
+```
+
+| | Chromium | Firefox | WebKitGTK |
+|---|--:|--:|--:|
+| Median | 0.49 s | 0.29 s | 0.63 s |
+| Longest | 1.85 s | 0.55 s | 1.08 s |
+| Outages with over 1 s | 3 | 0 | 2 |

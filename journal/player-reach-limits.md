@@ -153,3 +153,69 @@ perfectly between two adjacent rungs has an index of 0.89 to 0.95 at the scenari
 viewers who cannot see each other. [A ceiling per prefix](player-switching.md#a-ceiling-per-client-prefix) reached it only at a utilization as low as 29%.
 
 At 5,000 viewers per link, the new values raised the mean index from 0.81 to 0.83 and the lowest utilization from 77% to 81%. The most switches fell from 4.1 to 3.1 a minute.
+
+## The simulated results
+
+These are from commit `216c139` or earlier.
+
+`vaselka simulate --traces traces` on the 310 reference traces, with seeds that tuning did not use. Figures are for
+the reference mix, whose ceiling is 95.85%.
+
+| Case | Deal reach | kbit/s | Median latency | Median stall ratio: mix, equal weights | Switches a minute |
+|---|--:|--:|--:|--:|--:|
+| Goal | 94.8% | 3,000 | 3 s | 1%, 1% | 3 |
+| Default, seeds 500 to 504 | 94.67% | 3,086 | 2.88 s | 0.66%, 1.13% | 3.1 |
+| TLS | 94.63% | 3,074 | 2.88 s | 0.67%, 1.19% | 3.2 |
+| `--client browser` | 94.34% | 3,058 | 2.81 s | 0.87%, 1.35% | 3.2 |
+| `--source-clock none` | 94.59% | 2,317 | 2.28 s | 0.89%, 1.44% | 2.8 |
+| `--source-delay 900ms` | 94.39% | 2,343 | 2.88 s | 0.88%, 1.46% | 2.8 |
+| `--client browser --source-clock none` | 94.18% | 2,256 | 2.21 s | 1.12%, 1.78% | 2.8 |
+| Audio of 64 kbit/s | 94.42% | 3,123 | 2.88 s | 0.72%, 1.21% | 3.1 |
+| A lowest rung of 150 kbit/s | 95.41% | 3,061 | 2.88 s | 0.47%, 0.85% | 3.2 |
+
+The rows for TLS, audio and the lower rung have two seeds. The worst seeds of the default give 94.63% and 3,080 kbit/s. More deal reach would cost bitrate on weak links.
+Deal reach is 92.3% with equal weights, and by set 98.0% (`ghent-4g`), 97.8% (`lumos-5g`), 94.0% (`mahimahi-3g-4g`), 78.2% (`norway-3g`),
+96.8% (`nyu-mets-4g`) and 94.7% (`ucc-5g`). Startup takes 0.36 s at the median.
+
+The stress sets are synthetic links of kinds that are rare in the reference mix:
+
+| `trace generate --stress --count 40 --duration 20m --seed 78`, seed 500 | `slow-distant` | `variable` | `fast-with-dips` | `near-rung` | `lossy` |
+|---|--:|--:|--:|--:|--:|
+| Deal reach | 95.52% | 99.53% | 99.68% | 99.29% | 99.81% |
+| kbit/s | 347 | 961 | 4,477 | 351 | 716 |
+
+The next table gives deal reach by the source delay, which is the time from capture to ingest. With a `trusted` clock, the encoder reports
+its capture times. With `none`, the cluster has to assume them.
+
+| `--source-delay`, seed 500 or seeds 500 to 504 | 100 ms | 300 ms | 500 ms | 900 ms | 1,500 ms |
+|---|--:|--:|--:|--:|--:|
+| Ceiling | 95.9% | 95.9% | 95.8% | 95.5% | 95.0% |
+| `--source-clock trusted` | 94.8% | 94.7% | 94.6% | 94.4% | 93.8% |
+| `--source-clock none` | 94.6% | 94.6% | 94.5% | 94.3% | 0.3% |
+
+The median stall ratio is under 1% up to a source delay of 900 ms. With a trusted clock and 1,500 ms, it is 1.5%.
+
+The next table compares the default player with other players' algorithms, each tuned for deal reach.
+
+| `--half held-out`, `-tuned` baselines | Ours | `robustmpc` | `lolp` | `bola` | `l2a` | `hlsjs` | `exoplayer` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Deal reach (the ceiling is 96.48%) | 95.37% | 95.11% | 94.84% | 94.60% | 94.49% | 92.36% | 72.28% |
+| kbit/s | 3,301 | 3,295 | 3,301 | 3,348 | 3,300 | 3,091 | 2,921 |
+
+In a crowd, many viewers share one link. Each row below is one link of the scenario, and Simulation defines the columns.
+
+| `scenarios/crowd.yaml`, our players | Stalled at once | Step-ups in a second | Switches a minute | Utilization | Jain's index |
+|---|--:|--:|--:|--:|--:|
+| Goal | 2% | 10% | 2 | 80% | 0.9 |
+| `one-channel-deep` | 0.0% | 9% | 1.2 | 81% | 0.80 |
+| `one-channel-shallow` | 0.1% | 11% | 1.0 | 83% | 0.85 |
+| `many-channels-deep` | 0.0% | 8% | 3.1 | 89% | 0.81 |
+| `many-channels-shallow` | 0.1% | 11% | 2.6 | 95% | 0.85 |
+| `half-hlsjs` | 0.3% | 10% | 2.2 | 91% | 0.78 |
+| `cross-traffic` | 0.4% | 7% | 2.2 | 98% | 0.87 |
+| `wave-of-joins` | 0.2% | 7% | 2.1 | 98% | 0.84 |
+
+The goals for fairness and switches are missed, because a player cannot tell a shared queue from a dip of its own link.
+
+On the links of `scenarios/crowd-unsteady.yaml`, whose capacity changes sharply or fails, at most 1.4% of the viewers stall at once
+from 10 s after a change.

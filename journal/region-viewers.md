@@ -65,3 +65,34 @@ Viewers connect from one range of addresses per region, and cross the same emula
 would have been cheaper, but would not have applied to browsers, partitions or real sites. Pairs of regions differ by 8 points through their traces alone, so each is compared with the same viewers without links.
 
 The browser test first reported a freeze of 52 ms for hls.js in a silent region, which was too good: its date advances at a seek, before a frame appears. It was 5.4 s.
+
+## Further measurements
+
+Three regions with emulated round trips of 80 ms (1 to 2), 170 ms (2 to 3) and 250 ms (1 to 3), on four shared cores. Each figure is of one valid run.
+`scenarios/regions/steady.yaml` has 360 viewers on the reference traces. A cell is their deal reach, and its difference from the same viewers without the links.
+
+| Host in | Viewers in region 1 | Region 2 | Region 3 |
+|---|--:|--:|--:|
+| Region 1 | 90.3%, 0.0 | 94.5%, +0.1 | 97.2%, 0.0 |
+| Region 2 | 92.7%, −0.2 | 95.4%, −0.3 | 98.2%, −0.1 |
+| Region 3 | 96.3%, 0.0 | 91.7%, −0.1 | 94.3%, 0.0 |
+
+The bitrate was 0.9% lower. With two relays in each region, the traffic between regions was 1.00 times one copy of every ladder.
+
+| The viewers' region is | Longest time without a new frame: watch page | The hls.js recipe |
+|---|--:|--:|
+| Killed | 0.1 s | 2.2 s |
+| Silent | 0.2 s | 5.4 s |
+| Cut off from the others | 0.9 s | 4.0 s |
+
+These are from `TestBrowsersPlayElsewhereWhenTheirRegionIsLost`, in which the host is elsewhere. Go players waited at most 1.0, 2.1 and 2.1 s for a part, and those of other regions missed no deal. When one link failed, in one direction or both, no viewer waited over 2.8 s for a part.
+
+The next table has the longest interval between parts, with native encoders. Each row is from one run of that file in `scenarios/faults/`, some of them with fewer viewers and shorter faults. P1 to P4 held in all.
+
+| Fault | File | Repetitions | Interval | Frames lost |
+|---|---|--:|---|--:|
+| Writer killed; paused; its zone killed | `regions` | 6; 3; 3 | 0.52 s; 0.82 s; 0.54 s | 0 |
+| Writer and etcd's leader killed; paused | `region-leader` | 3; 4 | 1.14 s; **2.1 s** | 0 |
+| Region killed, and back with intact, empty or old disks; paused | `region-loss` | 3; 3 | 2.0 s; 2.1 s | 0 |
+| Region cut off | `region-partition` | 6 | 2.1 s | 30 |
+| One link lost, in one direction or both | `region-links` | 6 | 0.38 s | 0 |

@@ -73,3 +73,26 @@ Chromium and Firefox hold the picture with a rate of 0 until the target has arri
 
 Three faults showed late. A segment with other tracks replaced the source at once, and with it ten buffered seconds. A segment that retention had removed ended the replay. And on busy cores a seek showed
 one old frame, because delayed B-frames covered the target's time before its part was appended.
+
+## Further measurements
+
+`go test -tags e2e ./e2e/replay -v -run 'LongShow|FollowTheShow'` measures these on three cores, with a directory as the store. A remote store adds up to four
+reads to a first seek. The long show has the index of 12 hours, five rungs and 500 deals, but media only around the seeks. Chromium plays it through the packet-level shaper.
+
+| Time | Result |
+|---|---|
+| From `seek` to its frame, at 3 Mbit/s and 60 ms, 40 seeks | p50 0.35 s, p95 0.40 s; 0.56 s for the first |
+| A clip of 60 s at 1080p, 38 MB | First byte after 6 ms, last after 0.57 s |
+| A thumbnail that no edge has yet | 0.18 s |
+| The media playlist of 12 hours, 1.3 MB before gzip | 0.14 s, or 0.03 s once the index is cached |
+| From a moment to its clip | 0.7 to 3.3 s |
+| From the end of a show to its complete replay | 0.15 s |
+
+In `scenarios/rewind.yaml`, 40% of a channel's viewers rewind in one instant, on new TLS connections. These runs had two edges of one worker each and the
+reference mix. Each was paired with a run in which those viewers leave, and the ranges are of three pairs.
+
+| Viewers | The edges before the rewind | Loss of live deal reach over 30 s, in points | Over the first 10 s | Rewinders' first segment, p50 | Their bitrate and stall ratio |
+|---|---|---|---|---|---|
+| 2,500 | 45% busy | 0.02 to 0.06 | 0.01 to 0.15 | 1.1 to 1.4 s | 2.5 Mbit/s, 1.6 to 1.7% |
+| 5,000 | 75% busy, with a ceiling | -0.01 to 0.13 | 0 to 0.15 | 1.7 to 1.9 s | 0.4 to 0.7 Mbit/s, 2.5 to 4.1% |
+| 2,000 | At their `--max-egress-mbps` of 3,000 | -0.04 to 0.07 | -0.24 to 0.10 | 1.1 to 2.7 s | 0.4 to 0.5 Mbit/s, 2.5 to 6.8% |

@@ -104,3 +104,19 @@ client, it waits for a suitable segment. Its playlists have no dates and no cues
 recognizes it by its `Accept-Encoding`, which a proxy must pass on.
 
 Browsers do not get content steering by default, because Shaka and video.js stall on a failed pathway.
+
+## Further measurements
+
+These are from commit `216c139` or earlier.
+
+One run each, on a loaded machine. The tests run with `go test -tags e2e ./e2e/... -v -run NAME`.
+
+| Quantity | Figure | Method |
+|---|---|---|
+| From a host's stop until it is reported as away | 1.45 s in the playlist, and 1.60 s by webhook | `TestShow` |
+| From an end or a revocation to the end on every edge | 0.4 s | `TestChannelOperations` |
+| From a deletion to a 404 for its media | 1.4 s | `TestShow` |
+| Picture after a two-minute absence, from the encoder's restart | hls.js, Shaka, video.js and ffmpeg 3 s; GStreamer 5 s; VLC with `--loop` 11 s | Frames counted each second, with an ffmpeg RTMP host |
+| Ten ExoPlayers with the recipe, through outages of 4 and 7 s, two edge crashes and a host's absence of 6 s | All ten resumed after each fault, at most 3.3 s behind capture. They reached 1080p within 12 s of joining. One whose link fell to 1.5 Mbit/s settled on 360p. | Media3 1.11.2 on a JVM with stand-ins for Android's classes and no decoder; a synthetic host without audio, sampled every 3 s |
+| Seconds without full video in hls.js, Shaka and video.js when their edge drains | 0 | The same, with a synthetic host |
+| etcd reads/s of 12 nodes: idle; with 200 joining viewers; with viewers of unknown channels | 13; 13; 63, and no write | `TestPartsAndViewersCauseNoEtcdTraffic` |

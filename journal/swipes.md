@@ -76,3 +76,24 @@ Both goals are missed. My guess was that the prefetch, with half of the requests
 origins still take 2.3 of 5.2 cores. The router's placement alone had 822 in one more run, with 1.14 handshakes per swipe instead of 0.82. Thresholds between those two designs are untried.
 
 In `scenarios/router-outage.yaml`, deal reach per second fell from 94.0% to 76.5% with `219071b`. It now stays between 93.8 and 94.6%, and between 94.1 and 95.1% with another seed and 60 channels.
+
+## Further measurements
+
+The link has 1 Mbit/s and a round trip of 150 ms, and the cluster has three edges. Each row is one run on three cores of the shared machine.
+
+| Seconds from a swipe to the picture in Chromium | Swipes | Median | p95 | Goal at p95 |
+|---|--:|--:|--:|--:|
+| 3 to 6 s after the previous one, to channels that are watched on other edges | 40 | 0.57 | 0.65 | 0.8 |
+| The same, to unwatched channels | 40 | 0.54 | 0.80 | 0.8 |
+| `scenarios/browser-swipes.yaml`, in which some come before the prefetch has ended | 66 | 0.64 | **0.87** | 0.8 |
+
+The Go player's feed costs the following in `vaselka bench`, on three edges and the reference traces. The figures include each viewer's last prefetch, which no swipe follows.
+
+| Per swipe | TLS handshakes | Prefetched kB |
+|---|--:|--:|
+| 6,000 viewers on 4 channels, three runs | **0.31 to 0.33** | 3.1 |
+| 4,000 viewers on 120 channels, three runs | **1.2** | 1.1 |
+| Goal | 0.3 | 150 |
+
+Staying on one edge would save handshakes, but costs more in subscriptions. While the only router is down for 15 s and after its return,
+7,000 swiping viewers lose at most 0.4 points of deal reach in any second (`scenarios/router-outage.yaml`, two runs).

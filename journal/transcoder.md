@@ -210,3 +210,40 @@ In the last two cases the channel's health says why. A node without ffmpeg has n
 | Becomes larger, or changes its shape, rotation or color description | A new ladder starts at that keyframe, behind a discontinuity. No frame is lost. Existing rungs keep their URLs. This project's players find the added rungs, and stock players do when they next load `index.m3u8`. |
 | Becomes smaller | The ladder stays, and the picture is scaled up. The ladder shrinks at the first keyframe after 60 s at the same size. |
 | Is more than 2.4 times as long on one side as on the other | Each rung is scaled down until its long side is 2.4 times its nominal size. |
+
+## Further measurements
+
+These are from commit `216c139` or earlier.
+
+| Quantity | Figure | Method |
+|---|---|---|
+| Packaging one second of five rungs (1.2 MB) | 1.5 to 1.6 ms; a bare copy and checksum takes 0.35 to 0.46 ms | `go test ./internal/origin/packager -run '^$' -bench .`, three runs on a half-loaded machine |
+| Largest error of a date behind a slow uplink | RTMP to an ingest node 0.31 s, RTMP to an origin 0.17 s, SRT 1.06 s. Only 60 of 32,754 frames over SRT were over 0.5 s wrong. | ffmpeg encodes pictures that carry the wall clock, on 12 recorded traces each; one run. The journal has the method. |
+| Dates and source delay over four hours, with an encoder clock that is 200 or 1,000 ppm fast or slow | Within 100 ms, through five takeovers | `go test ./internal/origin/packager -run Drifting`, in virtual time |
+| Longest interval between parts of ffmpeg hosts behind an ingest node, without transcoding | 228 ms when the writer is killed, 224 ms when it drains, 543 ms when it is paused, 578 ms when it is partitioned and 603 ms when it is slowed. 210 ms when all other nodes are redeployed. No frame is lost. | `vaselka bench scenarios/faults/ingest.yaml`, at the viewers; one run |
+| Audio against video during 20 minutes of transcoding, in which ffmpeg is killed five times | AAC over RTMP within 1 ms; Opus over SRT at most 20 ms late | `BenchmarkAudioSync` in `e2e/host`: a flash and a tone at 29.97 frames/s; two runs |
+
+The next two tables are for transcoded hosts that never reconnect, from
+`go test -v -tags e2e -p 1 ./e2e/ingest ./e2e/host -run '^$' -benchtime 1x -bench 'Ingest|BurntInClock'` with ffmpeg 5.1. Each range covers four runs on a machine of
+their own with 8 cores. In the first table, ffmpeg sends 1080p with a keyframe every 8.3 s, except in the last row. No run had a gap, a discontinuity
+or a lost frame, other than for the killed ingest node.
+
+| Quantity | Figure |
+|---|---|
+| Longest interval between parts when the writer is killed, and when it drains | 215 to 237 ms, and 219 to 233 ms |
+| The same when the writer is paused, partitioned, or slowed by 450 ms | 348 to 414 ms, 370 to 463 ms, and 352 to 438 ms |
+| The same when every origin, relay, edge, router and control node is redeployed | 3.2 s, for a client that stays with one edge through that edge's restart |
+| The same when the transcoder is killed late in a keyframe interval | 801 to 914 ms |
+| Time from a new connection to its first part, after the ingest node is killed | 731 to 1,005 ms |
+| Longest interval between parts in 60 s of 720p over SRT, with 5% loss each way and a 100 ms round trip | 404 to 638 ms |
+
+For the second table, the host draws a clock into its picture, and two watch pages read it back while all of those faults but the ingest node's
+occur. Chromium throttles the pages' links. OBS 29 has its default settings and 8 processors, and ffmpeg imitates a phone in 720p portrait.
+
+| Quantity | OBS | Phone |
+|---|---|---|
+| Share of the time in which the picture is within 3 s, on both links | 100% | 100% |
+| Median and highest latency on 500 kbit/s | 2.00 to 2.06 s; 2.09 s | 1.81 to 1.84 s; 1.86 s |
+| Median and highest latency on 20 Mbit/s | 2.00 to 2.06 s; 2.09 s | 1.80 to 1.89 s; 1.91 s |
+| Highest latency in a page's first 15 s, before the faults | 3.0 s | 2.7 s |
+| A picture's date minus the clock in it | -21 to -6 ms | -259 to -251 ms, because ffmpeg needs less than the assumed 300 ms |

@@ -145,3 +145,46 @@ footage. Four of the 24 traces hold 2.4 of those points, and three of them were 
 300 kbit/s for 10 to 25 s. What was sent before the fall waits in the modem's queue, which no sender can recall, while the ceiling's sender knows the future
 and never queues anything. The third has 20% loss with round trips of 0.6 to 2.3 s, so a repair cannot be in time. Forward error correction
 might help there, and has not been tried.
+
+## Further measurements
+
+These are from commit `216c139` or earlier.
+
+| Sender | Frames listed in time | Video kbit/s |
+|---|---|---|
+| Ceiling (computed): an ideal sender with no delay of its own | 94.2%, or 96.5% if no packet were lost | 300 |
+| **The host page, in Chromium** | **89.7%** | 1,369 |
+| The same, with hand-held footage in place of the test scene | 90.7% | 1,324 |
+| The host page with Chromium's own choice of bitrate and resolution | 80.6% | 1,135 |
+| ffmpeg over RTMP, dropping a backlog of 0.7 s as OBS does, without audio | 82.3% | 1,200, fixed |
+| ffmpeg over SRT | 73.9% | 1,200, fixed |
+| ffmpeg over RTMP, dropping nothing | 71.0% | 1,200, fixed |
+
+The host page is 4.5 points under the ceiling, and so misses its target of 4. Chromium's software encoder skips 1 to 2% of the test scene's frames on any
+link. Most of the rest is lost when a link collapses for many seconds: what was sent just before then delays all that follows.
+The journal has the breakdown.
+
+The next table has four runs of the host page on a busy machine, with a steady 5 Mbit/s link, a round trip of 50 ms and the default ladder.
+
+| Quantity | Figure |
+|---|---|
+| From "Go live" to the first 720p part | 1.5 to 1.6 s |
+| Error of the dates, from the first frame on | Median 3 to 5 ms, and at most 15 ms |
+| Longest interval between parts when the host's address changes | 1.1 to 1.4 s |
+| The same when its ingest node is killed or paused | 1.1 to 1.3 s |
+| The same when the channel's writer is killed | 0.22 to 0.29 s, and no frame is lost |
+
+As root: `go test -tags e2e ./e2e/host -run '^$' -bench 'Uplinks|HostPage' -benchtime 1x -v -uplink-traces DIRECTORY`. For the footage, add
+`-uplink-senders whip -uplink-camera '-r 30 -i cockatoo.mp4'`, with the path of that sample from the imageio project (Debian's `python3-imageio`).
+
+The SRT sender in the comparison encoded 720p with these options:
+
+```sh
+ffmpeg -re -i input.mp4 -c:v libx264 -preset superfast -tune zerolatency -pix_fmt yuv420p -g 30 \
+  -b:v 1200k -maxrate 1200k -bufsize 1200k -c:a aac -b:a 48k \
+  -flush_packets 1 -f mpegts -pes_payload_size 0 "srt://127.0.0.1:8420?streamid=$KEY"
+```
+
+Only ffmpeg and Chromium took part in the comparison, and ffmpeg ran with these settings alone. It imitated the dropping of OBS, with a small
+socket buffer. OBS itself has not been run on a mobile uplink or over WHIP.
+No phone app, no real phone and no encoder's own adaptive bitrate over SRT or RTMP has been run.
