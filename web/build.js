@@ -73,8 +73,9 @@ const command = process.argv[2];
 const files = [
   ...moduleNames.map((name) => [`built/${name}.js`, bundleSource(`${name}/index.ts`)]),
   ["built/socket-frame.js", socketFrameScript],
-  // The watch page imports it on demand.
+  // The watch page imports these on demand.
   ["built/timeline.js", bundleSource("watch/timeline.ts")],
+  ["built/captions.js", bundleSource("watch/captions.ts")],
   ...pageNames.map((name) => [`built/${name}.html`, renderPage(name)]),
 ];
 for (const [path, text] of files) {

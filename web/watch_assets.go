@@ -37,7 +37,7 @@ func WatchAssets(hasArchive bool) []Asset {
 		watchPage = bytes.Replace(watchPage, []byte(`<div id="timeline">`), []byte(`<div id="timeline" hidden>`), 1)
 	}
 	return []Asset{
-		newPageAsset("watch", watchPage), newModuleAsset("player", "player"), newModuleAsset("player", "timeline"),
+		newPageAsset("watch", watchPage), newModuleAsset("player", "player"), newModuleAsset("player", "timeline"), newModuleAsset("player", "captions"),
 		newPageAsset("self-test", readBuiltFile("self-test.html")),
 		newPageAsset("host", readBuiltFile("host.html")), newModuleAsset("publisher", "publisher"),
 	}

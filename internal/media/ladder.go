@@ -33,3 +33,12 @@ func (l Ladder) FindRung(name string) int {
 	}
 	return -1
 }
+
+// InheritCaptions makes every rung declare the captions that any rung of source declares.
+func (l Ladder) InheritCaptions(source Ladder) {
+	for _, declared := range source {
+		for index := range l {
+			l[index].HasCaptions = l[index].HasCaptions || declared.HasCaptions
+		}
+	}
+}

@@ -1,13 +1,13 @@
 // Reads the few fields of fragmented MP4 (ISO/IEC 14496-12) that the buffer needs. Truncated data throws an error.
 
 const boxHeaderSize = 8;
-const timescale = 90000;
+export const timescale = 90000;
 /** A tkhd box ends with the matrix and the size, and the matrix starts with the rotation's cosine and sine. */
 const matrixOffsetFromEnd = 44;
 const identityMatrix = [1 << 16, 0, 0, 0, 1 << 16, 0, 0, 0, 1 << 30];
 
 /** Returns the bodies of the boxes at path, a list of nested types. */
-function findBoxes(parent: ArrayBufferView, ...path: string[]): DataView[] {
+export function findBoxes(parent: ArrayBufferView, ...path: string[]): DataView[] {
   const view = new DataView(parent.buffer, parent.byteOffset, parent.byteLength);
   if (path.length === 0) return [view];
   const boxes = [];
@@ -20,7 +20,7 @@ function findBoxes(parent: ArrayBufferView, ...path: string[]): DataView[] {
 }
 
 /** Returns the size of the optional 32-bit fields that mask selects from a box's flags. */
-function measureFields(box: DataView, mask: number): number {
+export function measureFields(box: DataView, mask: number): number {
   return 4 * (box.getUint32(0) & mask).toString(2).replaceAll("0", "").length;
 }
 

@@ -27,6 +27,17 @@ export interface BufferedPart extends DecodedPart {
   audioEndTime?: number;
 }
 
+/** The detail of the element's event "vaselka-part", from which the watch page reads captions. */
+export interface AppendedPart {
+  data: Uint8Array;
+  /** The element's time minus the part's own, in seconds. */
+  timeOffset: number;
+  /** The element's time has started again with this part. */
+  startsSource: boolean;
+  /** No skip, seek or discontinuity precedes the part. */
+  isContinuous: boolean;
+}
+
 export interface BufferObserver {
   handleNewSource(): void;
   /** Reports a new part, and again once the element has it. */
@@ -108,7 +119,8 @@ export class MediaBuffer {
     const audio = readAudioTiming(data);
     let overlapSeconds = 0;
     const followsJump = part.sequence !== last?.sequence && Math.abs(offsetSeconds - this.#offsetSeconds) > firstTimeSeconds;
-    if (followsJump || part.discontinuityCount !== last?.discontinuityCount) {
+    const isContinuous = !followsJump && part.discontinuityCount === last?.discontinuityCount;
+    if (!isContinuous) {
       // Chromium trims overlapping audio but fills no hole, by which the sound would stay ahead of the picture.
       const audioHoleSeconds = audio && last?.audioEndTime ? audio.decodeTime + offsetSeconds - last.audioEndTime : 0;
       if (audioHoleSeconds > firstTimeSeconds && audioHoleSeconds < maxAudioHoleSeconds) overlapSeconds = audioHoleSeconds;
@@ -127,6 +139,8 @@ export class MediaBuffer {
     this.#parts.push({ ...part, format, time, endTime: time + duration, displayTime, audioEndTime });
     this.#trimBackBuffer(this.#writer);
     queueMicrotask(this.#observer.handleUpdate);
+    const detail: AppendedPart = { data, timeOffset: this.#offsetSeconds, startsSource: !last, isContinuous };
+    this.#video.dispatchEvent(new CustomEvent("vaselka-part", { detail }));
   }
 
   /** Keeps new parts from the element, which would play them at once. */

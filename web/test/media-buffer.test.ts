@@ -40,7 +40,7 @@ async function createBuffer(context: TestContext, video: object, methods: object
   Object.assign(globalThis, { MediaSource: FakeMediaSource });
   context.mock.method(URL, "createObjectURL", () => "blob:");
   const { MediaBuffer } = await import("../player/media-buffer.js");
-  const buffer = new MediaBuffer(video as HTMLVideoElement, { handleNewSource() {}, handleUpdate() {}, handleReplacement });
+  const buffer = new MediaBuffer(Object.assign(video, { dispatchEvent() {} }) as unknown as HTMLVideoElement, { handleNewSource() {}, handleUpdate() {}, handleReplacement });
   buffer.addInitSection(rung, new Uint8Array(buildBox("moov", buildBox("trak"))));
   return buffer;
 }

@@ -2,6 +2,8 @@
 
 import { getElement, setText } from "../assets/dom.js";
 import { PlayerBase } from "../player/player.js";
+import { detectCaptions } from "./caption-detection.js";
+import type * as CaptionsModule from "./captions.js";
 import { renderDeals } from "./deals.js";
 import { parseFeed } from "./feed.js";
 import { describeStatus } from "./notices.js";
@@ -26,9 +28,19 @@ const hasArchive = !getElement("timeline").hidden;
 let thumbnailTimer: number | undefined;
 let timeline: TimelineModule.Timeline | undefined;
 
-/** The module is not part of the page, so that a live viewer's first load stays small. */
+/** These modules are not part of the page, so that a live viewer's first load stays small. */
+function formatModulePath(name: "timeline" | "captions"): string {
+  return location.pathname.replace(/watch\/[^/]*\/?$/, `player/${name}.js`);
+}
+
 function importTimeline(): Promise<typeof TimelineModule> {
-  return import(location.pathname.replace(/watch\/[^/]*\/?$/, "player/timeline.js"));
+  return import(formatModulePath("timeline"));
+}
+
+/** The query makes a repetition a new request, because a browser remembers a failed import. */
+async function loadCaptions(failureCount: number): Promise<CaptionsModule.CaptionView> {
+  const { CaptionView }: typeof CaptionsModule = await import(formatModulePath("captions") + (failureCount ? `?${failureCount}` : ""));
+  return new CaptionView(video);
 }
 
 /** Runs action with the seek bar. A failed import leaves the live picture as it is. */
@@ -126,6 +138,7 @@ function addControls(): void {
 }
 
 function startPage(): void {
+  detectCaptions(video, loadCaptions);
   playChannel();
   if (linkedDate || linkedBroadcast) useTimeline((timeline) => timeline.followLink(linkedDate, linkedBroadcast));
   addControls();
