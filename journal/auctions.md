@@ -53,6 +53,8 @@ The first version broke the comparison of the two players' cores: the Go player 
 
 ## Overlapping updates, and cues at the limits
 
+This is the state at `27bc0500`.
+
 - One request takes effect at most once. If two updates overlap, each attribute keeps the value of the request that arrived later,
   to within the time that one message takes from a control node to the writer. If a failover hides their order, the delayed one gets 503.
   An update that a later one has overtaken still gets a revision, which a further one with the later values replaces on the same frame.

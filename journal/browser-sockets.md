@@ -63,3 +63,11 @@ inline script, whose hash the watch page's policy lists. Under a policy that for
 Firefox and Safari have no `credentialless` frames, and keep one socket per edge.
 
 **Test.** `TestPageOutlastsSilentChangesOfAddress`, `TestPageOutlastsMoreChangesOfAddressThanItHasDirectSockets` and `TestEmbeddedPlayerOutlastsTheLossOfItsFrame` in `e2e/watch`, and `web/test/socket-pool.test.ts`.
+
+## The resulting rules
+
+A page cannot close a connection, and has only one to each edge. In Chromium the player gets a second one from a hidden `credentialless` frame,
+which it adds to the document at the first outage. While both are silent it gets two more from sandboxed frames, unless the page's policy forbids inline scripts. That excludes an edge at the page's own origin, and a page that is sandboxed or requires Trusted Types.
+After an outage or a change of address, it resumes on whichever connection to its edge or
+the backup answers first. A proxy in front of the edges should close idle HTTP/2 connections after about 5 s, as the player asks the edges to do.
+Otherwise Firefox can take many seconds to return from a second outage.

@@ -132,6 +132,8 @@ A node that is paused for over 1 s before a connection's first keyframe skips to
 
 ## Dates across nodes, and backlogs
 
+This is the state at `27bc0500`.
+
 `EXT-X-PROGRAM-DATE-TIME` is the time at which a segment's first frame was captured, however late that frame arrived. The
 first node that receives a frame decides its date. For a native encoder that node is the writer, and the next writer continues
 its clock after a takeover. A broadcast keeps the clock of its first dates: if its host moves to a node whose wall clock differs by

@@ -25,6 +25,8 @@ count fell and took the interval with it. A lease now promises the time of its s
 
 ## Results against the targets
 
+These were the current figures at `27bc0500`.
+
 | Pathway | Cores | Deal reach | kbit/s | Hits |
 |---|--:|--:|--:|--:|
 | Direct | 5 | 94.1 to 94.2% | 3,053 to 3,079 | |

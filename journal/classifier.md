@@ -105,6 +105,8 @@ It judged the decoded pictures and audio of time-coded sources, over RTMP, SRT a
 
 ## The resulting rules for pauses
 
+This is the state at `27bc0500`.
+
 Video that is overdue while audio continues has paused, or is late. A published still cannot be taken back, so the node first
 waits for up to 1.25 s, and the parts are late meanwhile. It waits only 200 ms for a WHIP host, and for video without B-frames
 that has resumed on time after an earlier pause.

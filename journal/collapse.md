@@ -162,6 +162,8 @@ A zone's return now counts as a failover, whose burst may last for 2 s. That rul
 
 ## The resulting rules
 
+This is the state at `27bc0500`.
+
 Every 20 ms an origin measures its **queue delay**: how long a task waits for a processor and for the log's loop. It uses the median of seven samples or,
 if it is stopped for most of the time as under a quota, half of a stop. It tells its peers, its encoders and its children the highest value of the last 2 to 4 s.
 It withdraws that value once it has had spare CPU time for as long as the delay had recurred, or for 250 ms after a single burst.

@@ -80,6 +80,8 @@ is not reported away, and no record was left to carry the end. A gap for the cue
 
 ## What each change waits for
 
+This is the state at `27bc0500`.
+
 | Change | It is pending until | Meanwhile |
 |---|---|---|
 | Starting, updating or ending a cue; ending a broadcast | etcd has recorded it | Viewers get the change, also while etcd is down. The loss of two of the channel's stores would undo it. An end is pending too while a writer that is cut off cannot commit it; viewers then do not get it. A request that it would make fail gets 503, and a repeated end 202. |

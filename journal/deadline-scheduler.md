@@ -64,6 +64,8 @@ clusters of one to three:
 
 ## The resulting rules
 
+This is the state at `27bc0500`.
+
 A blocking playlist request must be answered within 600 ms of reaching the machine, which includes the waits for `accept`
 and for the worker. It is held for up to 400 ms. On a busy worker, accepting a connection or reading a request becomes *due* after half
 of that hold, and writing its answer after five sixths. The worker shares its time among classes of work by weight, and each class may

@@ -170,6 +170,8 @@ of 8,000 viewers with `--server-cores 4 --cluster-cores 12 --capacity 12000`:
 
 ## The servers and the experiments
 
+This is the state at `27bc0500`.
+
 | Server | Set-up |
 |---|---|
 | `edge`, `edge-standard`, `label=path/to/vaselka` | In a real cluster, with the freshness checks on and admission unlimited |
@@ -190,6 +192,8 @@ of 8,000 viewers with `--server-cores 4 --cluster-cores 12 --capacity 12000`:
 | `small-audience`, `full-load`, and both with `retry-` | The origins' cost with 1,000 and N viewers; with a silent host |
 
 ## Three releases compared
+
+These were the current figures at `27bc0500`.
 
 `edgebench compare --window 4s` ran with hinted viewers of 720p over HTTP/2 and TLS, in interleaved
 rounds. It had six cores of a Zen 5 virtual machine whose other cores were busy.

@@ -58,6 +58,8 @@ virtual machines; that was not verified.
 
 ## Further measurements
 
+These were the current figures at `27bc0500`.
+
 These ran on Zen 5 virtual machines, three times each unless stated. Links were limited with `tc tbf` and a queue of 50 ms, under BBR. Bold figures miss their goals.
 
 | Quantity | Figure | Method |

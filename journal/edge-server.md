@@ -132,6 +132,8 @@ and compressing their playlists.
 
 ## Every limit of the server
 
+This is the state at `27bc0500`.
+
 | Limit | Value | When exceeded | `reason` |
 |---|---|---|---|
 | TLS handshake; one request head | 10 s | Reset | `read_timeout` |

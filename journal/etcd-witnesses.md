@@ -96,6 +96,8 @@ the transactions among those entries whose comparison fails, which are those of 
 
 ## When a control node starts
 
+This is the state at `27bc0500`.
+
 etcd's leader selects one origin in each of up to three regions or zones, or on each of three machines if there is one zone, and logs their names. It replaces one that drains,
 disconnects or is silent for 6 s, if its zone has another origin. A draining witness waits up to 3 s for that, so origins can be replaced in turn under new names.
 
@@ -103,6 +105,6 @@ disconnects or is silent for 6 s, if its zone has another origin. A draining wit
 |---|---|
 | Other control nodes with a leader | It has caught up. |
 | No leader | A majority of the control nodes and of the witnesses answer, and one control node has all that any answering origin has seen. If a control node is silent, origins get 1 s to answer. One such node is enough, whatever the age of the others' data. |
-| No leader, and only answers from the disks of control nodes' machines, as in this guide after a power loss | All control nodes answer too, because a snapshot of a machine includes its witness. |
+| No leader, and only answers from the disks of control nodes' machines, as in the deployment guide after a power loss | All control nodes answer too, because a snapshot of a machine includes its witness. |
 | Too few witnesses that still have their disks | All witnesses and control nodes answer. |
 | That it has been replaced or retired | Never. It exits until its data directory is emptied. |

@@ -61,6 +61,8 @@ Two reads of a past revision remain, and neither concerns events: a repeated wri
 
 ## The phases
 
+This is the state at `27bc0500`.
+
 | Phase | From | Event |
 |---|---|---|
 | `starting` | An encoder is accepted | |
@@ -78,6 +80,8 @@ key returns to the ended broadcast for another 17 s. The new broadcast sends no 
 a takeover can tell that it is empty even if two of those stores are lost.
 
 ## Retries, and a full outbox
+
+This is the state at `27bc0500`.
 
 - Unless the receiver answers with a 2xx status within 5 s, the event is sent again, after a delay of 0.5 s to 1 min. After 10 s, the
   other control nodes try too. Channels do not wait for each other, so the receiver may get a request for each at once.

@@ -186,6 +186,8 @@ remove the search after a zone loss, but triple the relays of every channel with
 
 ## The resulting rules
 
+This is the state at `27bc0500`.
+
 **Subscriptions.** A child receives the headers of a channel's window, and then each new record. It fetches older payloads on request. A relay takes all rungs, or
 from a far writer those that its edges take. An edge takes the lowest, and any other for 3 s after a request for it, so the first viewer of a rung
 waits for one round trip to the parent. A child that does not keep up is disconnected.

@@ -132,6 +132,8 @@ A request for an old part also prefetched 3 s behind it, into a lane that delive
 
 ## The resulting rules
 
+This is the state at `27bc0500`.
+
 | Cause | Mechanism |
 |---|---|
 | A lost packet stops a connection for over a round trip | Headers and barriers travel on three connections, and the first copy counts. Each of the first five rungs has its own connection. An edge lists a part when its header arrives, and holds requests for its bytes. |

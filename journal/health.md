@@ -77,11 +77,15 @@ video, and the age of the newest picture is a finding of its own.
 
 ## What one report weighs
 
+This is the state at `27bc0500`.
+
 An edge limits a connection's time on time, and its missed time, each to the time
 since its first report. So a false report weighs at most as much as one viewer in either direction. Health and alerts count one stall in 2 s for
 each viewer at a client address, and one in 8 s from an address without a viewer.
 
 ## Each condition
+
+This is the state at `27bc0500`.
 
 | Health | Condition |
 |---|---|

@@ -103,6 +103,8 @@ times and by the indexes of adjacent parts.
 
 ## Each violation, and how requests are timed
 
+This is the state at `27bc0500`.
+
 | | Violation |
 |---|---|
 | P1 | A part that fewer than two origins' files held when a client first saw it, not counting copies that a power loss dropped; a 404 for a name that is listed later, or for the playlist of a broadcast that continues; two bodies under one name; a segment that differs from its parts; a 404 within 16 s of a name's listing, or no 200 in that time after a node loss; a listed name that fails at one edge for 8 s, except in and just after a fault other than a drain or the loss of one origin |

@@ -169,6 +169,8 @@ connection. With three stopped origins, a round took up to 1.8 s. An attempt tha
 
 ## The native encoder's timeouts
 
+This is the state at `27bc0500`.
+
 The origin sends a heartbeat after 50 ms without a message, and the encoder after 500 ms. After an acknowledgement the origin waits for 155 ms, or 210 ms without viewers, if the hello allows that.
 
 The encoder keeps entries until they are acknowledged. If its connection is reset, or is silent for 300 ms (after an acknowledgement 370 ms, or 430 ms without viewers), it connects to the next

@@ -38,6 +38,8 @@ origins can release hosts too.
 
 ## The resulting rules
 
+This is the state at `27bc0500`.
+
 An ingest node is in contact with the cluster while its frames are committed, or while origins of two zones answer it. One is
 enough if all origins are in that zone. After about 3 s without contact, the node decides whether the fault is its own. If it is,
 the node disconnects its hosts with `unavailable`, refuses new ones and fails `/healthz`, so that encoders reconnect to another

@@ -204,6 +204,8 @@ the edges their wake-ups of the generator, and so flatter them against earlier f
 
 ## How a shaped viewer differs from a phone
 
+This is the state at `27bc0500`.
+
 The load generator takes three shortcuts. They apply to HTTP/2 under the `stream` shaper, and never to probes and recorded viewers.
 
 | Difference | Effect |

@@ -71,6 +71,8 @@ The silent frame is an AAC block without scale factor bands, built for the sessi
 
 ## The resulting rules
 
+This is the state at `27bc0500`.
+
 | Event | What the playlist shows |
 |---|---|
 | No frames arrive for up to about 1.3 s, or 1.2 s with B-frames | The parts are late, and nothing is lost. |

@@ -100,6 +100,8 @@ losses, which a deep queue delays by seconds; reach then fell to 92% once per cy
 
 ## The resulting rules
 
+This is the state at `27bc0500`.
+
 2. When that runs out, media playlists carry a bitrate ceiling. What viewers on slow links
    do not use goes to the others. If the fair share lies between two rungs, a matching share of the viewers gets the upper one.
    A viewer *holds* a rung that it has played for 5 s, and keeps it until everyone else is on the lowest. That advantage halves every 90 s.

@@ -66,6 +66,8 @@ The first version of that exception was too wide. It accepted a 410 after any en
 
 ## The resulting rules
 
+This is the state at `27bc0500`.
+
 One to two minutes after an ended broadcast's last parts expire, the origins forget the channel and a control node deletes
 the key. The key's sequence limit is merged into one **floor** for the whole cluster, the key `floors/logs`, and every new log starts
 above that floor. `channel restore` raises the floor to at least 10,000,000 above the limit in the backup, and each existing log's next timeline starts above it too.

@@ -47,6 +47,8 @@ Not done: skipping the wake-up of wait lists for a barrier that no request needs
 
 ## The format
 
+This is the state at `27bc0500`.
+
 - `_HLS_skip=NEXT` is `ALL` for a player that has the playlist up to the requested part. If only that part is new, the answer is
   `#EXTM3U` and one tag: `#EXT-X-VASELKA-NEXT-PART:MSN=7,PART=4,DURATION=0.2`. It adds `DATE` if the part starts a segment, `SEGMENT` with the duration of one that it
   completes, and `SOURCE-DELAY` if that has changed. Every fifth segment starts with a playlist, and so does each of over 1 s.

@@ -95,6 +95,8 @@ The packager, and not the transcoder, finds CEA-608 data, so streams that pass t
 
 ## The resulting rules
 
+This is the state at `27bc0500`.
+
 | The source | Result |
 |---|---|
 | Has 24 or 48 frames/s; has 12.5, 25 or 50 | 24; 25 frames/s, from the second segment. The rate follows the source from second to second. |

@@ -47,6 +47,8 @@ That order is the same in a replay, so the result is still deterministic, and a 
 
 ## Keyframes, rung names and bitrates
 
+This is the state at `27bc0500`.
+
 A segment waits for a late keyframe for up to 0.49 s beyond the target duration, and one that is short of 1 s by less than a frame and at most 50 ms is listed as 1 s. An interval over 1.3 s makes the playlist's target duration 2 s. With one over 2.3 s, some segments have no keyframe. Open GOPs and intra refresh are refused after 10 s.
 
 A stream that passes through is published once the node has seen its first keyframe interval. Its init sections declare

@@ -257,6 +257,8 @@ the guess that a machine's first run suffers from the hypervisor's page faults, 
 
 ## The resulting rules
 
+This is the state at `27bc0500`.
+
 An origin considers the cluster overloaded for 10 s after it has seen any of these signs:
 
 - Round trips of over 200 ms to more than a third of the origins that it monitors, in at least three delays that began at different
@@ -285,6 +287,8 @@ first, together with drains. Replacing failed stores comes next. Adding third co
 second in the whole cluster.
 
 ## Further measurements
+
+These were the current figures at `27bc0500`.
 
 | Quantity | Figure | Method |
 |---|---|---|

@@ -119,6 +119,8 @@ search of the playlist, which now runs backwards from the newest part. With that
 
 ## Every situation and its response
 
+This is the state at `27bc0500`.
+
 | Situation | What the player does |
 |---|---|
 | Start | Begins on the lowest rung, about 2 s behind capture. |

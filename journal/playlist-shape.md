@@ -21,6 +21,8 @@ The window later grew to 12 s, with delta updates: see [stock players](stock-pla
 
 ## Tags for players that read one playlist for all rungs
 
+This is the state at `27bc0500`.
+
 A rung that a host adds lists the earlier segments as gaps, under the `EXT-X-MAP` of its first media. These tags of
 our own serve players that read one playlist for all rungs:
 

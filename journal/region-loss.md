@@ -65,6 +65,8 @@ scenario had sent a command that far. With regions, the timeout is 1.2 s.
 
 ## How takeovers differ with regions
 
+This is the state at `27bc0500`.
+
 A write takes from one round trip to the leader's nearest member to 420 ms, with round trips of 80, 170 and 250 ms. A cluster with regions therefore differs from the usual takeover:
 
 - The takeover of a failed writer seals without an intent, if etcd has answered in the last 2 s. It writes one only if it must wait for a lease.

@@ -68,6 +68,8 @@ The browser test first reported a freeze of 52 ms for hls.js in a silent region,
 
 ## Further measurements
 
+These were the current figures at `27bc0500`.
+
 Three regions with emulated round trips of 80 ms (1 to 2), 170 ms (2 to 3) and 250 ms (1 to 3), on four shared cores. Each figure is of one valid run.
 `scenarios/regions/steady.yaml` has 360 viewers on the reference traces. A cell is their deal reach, and its difference from the same viewers without the links.
 

@@ -76,6 +76,8 @@ one old frame, because delayed B-frames covered the target's time before its par
 
 ## Further measurements
 
+These were the current figures at `27bc0500`.
+
 `go test -tags e2e ./e2e/replay -v -run 'LongShow|FollowTheShow'` measures these on three cores, with a directory as the store. A remote store adds up to four
 reads to a first seek. The long show has the index of 12 hours, five rungs and 500 deals, but media only around the seeks. Chromium plays it through the packet-level shaper.
 

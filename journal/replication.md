@@ -112,6 +112,8 @@ up finds it at seed 52. The rules are removed with the compiler's `-overlay`, so
 
 ## The resulting rules
 
+This is the state at `27bc0500`.
+
 1. Ask the writer whether it can commit. If it says so within 100 ms, forward the encoder to it and stop. The other
    members are asked too, and the wait extends to 600 ms while one of them still hears from a working writer.
 

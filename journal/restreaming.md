@@ -57,6 +57,8 @@ because such a rung has the lower rung's init section. The converter now compare
 
 ## What a target sees in each fault
 
+This is the state at `27bc0500`.
+
 | Event | The target |
 |---|---|
 | The writer or an ingest node fails or drains, or a new timeline starts | Keeps its connection |

@@ -179,6 +179,8 @@ now keep its small channels, so it reports three quarters of them.
 
 ## The resulting rules
 
+This is the state at `27bc0500`.
+
 A channel has one edge below 500 viewers, and then one per 250 up to three. Beyond that, it has as many as carry 1.5 times its audience and 2 s of joins.
 Large channels move first when the load is uneven, so an edge that returns empty fills with few subscriptions. A set shrinks after 30 s.
 A swipe can stay on its edge.

@@ -109,6 +109,8 @@ With those, 7 s at 50 Mbit/s grow the live heap of bfba07e by 62 MB, and the pre
 
 ## The resulting rules
 
+This is the state at `27bc0500`.
+
 On an uplink that is slower than the stream, SRT alone would lose a part of every keyframe. After such losses, the node
 therefore limits the encoder to the rate that arrives. Viewers then see about 8 s of video at a time, several seconds late, with
 skips between. To allow this, the node tells every encoder a latency of at least 8 s, which adds no delay.

@@ -99,6 +99,8 @@ and a new path would be a 404 on an edge that has not been upgraded yet.
 
 ## Chromium's own client, and steering in browsers
 
+This is the state at `27bc0500`.
+
 Chromium's own client needs a keyframe in every segment, and cannot start among gaps. If the watch page has to use that
 client, it waits for a suitable segment. Its playlists have no dates and no cues, because with dates it repeats a short segment. An edge
 recognizes it by its `Accept-Encoding`, which a proxy must pass on.

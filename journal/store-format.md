@@ -70,6 +70,8 @@ separate virtual machines, a batch took 6 to 9 ms on average and a commit 22 to 
 
 ## Disk use and full disks
 
+This is the state at `27bc0500`.
+
 A file receives writes for 2 s, and expires with the last of its records. It is then overwritten as the next file, because the sync of an
 overwrite needs no file system journal commit. An origin normally holds about 35 s of its channels, which is 3.6 GB for 80
 channels at 10.2 Mbit/s. Provide space for 80 s: a stalled channel retains its files until 60 s of later ones have been written, and only

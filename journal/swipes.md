@@ -79,6 +79,8 @@ In `scenarios/router-outage.yaml`, deal reach per second fell from 94.0% to 76.5
 
 ## Further measurements
 
+These were the current figures at `27bc0500`.
+
 The link has 1 Mbit/s and a round trip of 150 ms, and the cluster has three edges. Each row is one run on three cores of the shared machine.
 
 | Seconds from a swipe to the picture in Chromium | Swipes | Median | p95 | Goal at p95 |

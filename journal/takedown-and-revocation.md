@@ -54,6 +54,8 @@ the renewal. `TestPlayersFollowRenewalsRevocationsAndTakedowns` found that. The 
 
 ## An edge that is cut off
 
+This is the state at `27bc0500`.
+
 | Case | Result |
 |---|---|
 | An edge is cut off from etcd, and the writer says that the channel is suspended | 403 |

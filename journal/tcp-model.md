@@ -138,6 +138,8 @@ hls.js. Its one disadvantage is more stall time with the defaults, on the 3G tra
 
 ## What the model covers
 
+This is the state at `27bc0500`.
+
 `simulate` and `shaper: stream` use a model of TCP. It runs TCP's algorithms on bursts of up to 20 ms of packets, and on single packets
 wherever the viewer's own link could lose one. A shared link drops whole bursts.
 
@@ -173,6 +175,8 @@ invalidates that measurement, which then only has to be no faster than the model
 this, and `-v` then prints `INVALID MEASUREMENT`.
 
 ## How recordings become traces
+
+This is the state at `27bc0500`.
 
 | Format | Sets | Content | Conversion |
 |---|---|---|---|

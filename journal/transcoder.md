@@ -179,6 +179,8 @@ What remains is the start: in a page's first 15 s on the fast link, the picture 
 
 ## Capacity and faults in detail
 
+This is the state at `27bc0500`.
+
 A node looks for capacity each time that it starts a pipeline, in this order:
 
 1. On the node itself.

@@ -102,6 +102,8 @@ after the loss, at most 60 ms too late. With the edge's new order of work under 
 
 ## What each machine runs
 
+This is the state at `27bc0500`.
+
 | Topic | What `bench machine` does |
 |---|---|
 | Nodes | Each machine runs a router, an origin, a relay, and one edge per zone. With `cluster.ingests` it also runs an ingest node, to which its hosts send. A zone loss spares the routers. `--node-flag` passes flags to the nodes. |

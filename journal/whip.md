@@ -88,6 +88,8 @@ A packet from another address is charged only once it proves authentic: its SSRC
 
 ## What the host page does in each failure
 
+This is the state at `27bc0500`.
+
 | Event | Result |
 |---|---|
 | The uplink slows down | The node lowers the bitrate, to 100 kbit/s at the least, and the page lowers the resolution to as little as 180p. The ladder stays the same. |

@@ -127,6 +127,8 @@ cluster had collapsed before the loss.
 
 ## Who watches each key
 
+This is the state at `27bc0500`.
+
 | Keys under `/vaselka/v1/` | Written when | Watched by |
 |---|---|---|
 | `nodes/upstream/`: origins and relays | A node starts, drains or expires | All nodes |

@@ -128,7 +128,7 @@ func newTraceGenerateCommand() *cobra.Command {
 	command.Flags().Uint64Var(&seed, "seed", 1, "seed of the traces")
 	command.Flags().IntVar(&count, "count", 20, "traces per set")
 	command.Flags().DurationVar(&duration, "duration", 5*time.Minute, "duration of each trace")
-	command.Flags().BoolVar(&isStress, "stress", false, "write the sets slow-distant, variable and fast-with-dips instead")
+	command.Flags().BoolVar(&isStress, "stress", false, "write the sets slow-distant, variable, fast-with-dips, near-rung and lossy instead")
 	return command
 }
 

@@ -1,6 +1,6 @@
 # MEDIA-20: Lost audio becomes silence without a mark
 
-**Found by** a comparison of the manual with the brief.
+**Found by** a comparison of the manual with the requirements.
 
 **How it showed.** A host's audio stopped while its video continued. The parts carried silence, and the playlist had neither a gap nor a discontinuity.
 

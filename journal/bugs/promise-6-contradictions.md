@@ -1,6 +1,6 @@
 # PROMISE-6: The documents contradict each other, and claim more than was shown
 
-**Found by** listing every promise of the brief and the manual, and comparing them.
+**Found by** listing every promise of the requirements and the manual, and comparing them.
 
 **How it showed.** In 29 cases two pages disagreed, or one made an exception that the promise did not have.
 

@@ -1,6 +1,6 @@
 # PROMISE-6: Behind Varnish, a blocking playlist was up to 1 s too stale, and a silent edge cost 700 ms
 
-**Found by** comparing the promises of the brief and the manual.
+**Found by** comparing the promises of the requirements and the manual.
 
 **Symptom.** A repeated blocking request got the same playlist 850 ms later. With a paused edge, `authorize` and the playlist could each take 700 ms.
 

@@ -8,16 +8,20 @@ import { EdgeList } from "./edges.js";
 /** hls.js, loaded as a classic script. */
 const Hls = /** @type {any} */ (globalThis).Hls;
 
-/** docs/reference/watch-page.md gives the reason for each setting, and for leaving backBufferLength unset. */
+/** Leave backBufferLength unset: trimming makes hls.js 1.7.4 lose track of parts, and stall for 1.5 s at random. */
 const settings = {
+  // With its defaults, hls.js never regains time that it has lost.
   maxLiveSyncPlaybackRate: 1.1,
   liveSyncDuration: 1.5,
   liveMaxLatencyDuration: 3,
   liveSyncOnStallIncrease: 0,
+  // Uses a rung again after a gap or an error.
   errorPenaltyExpireMs: 3000,
+  // Lets the cluster count the viewer, and tell a network problem from its own.
   cmcd: { includeKeys: ["bl", "br", "bs", "mtp", "sid", "su"] },
 };
 
+/** A 503 means "not yet", so the request is repeated soon. */
 const retryPolicy = { maxNumRetry: 1000, retryDelayMs: 100, maxRetryDelayMs: 500, backoff: "linear" };
 
 /** A working edge sends a playlist about every 0.7 s at worst, even while the host is silent. */
