@@ -70,3 +70,8 @@ The edges' share of the difference on nine machines is not explained, and the co
 The new code lost no frame now, and its origins used 22% less CPU time. **It still had less deal reach, in all four pairs.** Machines that kept their CPU time had up to 1.8 points less, at a higher bitrate, and most of the
 loss was on those that lost a third or more. Their edges refused more viewers and answered late more often. Three untested guesses: the handshake threads' lower priority starves them there, the
 admission keeps too much bitrate, or the 1 ms of timer slack adds up. An edge that is stopped for half of the time on one machine should show which.
+
+## The density of 3,000,000 viewers
+
+**Question.** Do 18 machines carry 12,000 viewers each through the loss of a zone, in a valid run? One machine cannot show the spread between hosts, which decided every earlier run.
+Only a pass justifies 250 machines. Each cluster runs `3m` scaled by 18/250, alternately with `219071b`.
