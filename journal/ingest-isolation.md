@@ -50,3 +50,10 @@ node. It recovers as soon as it has contact again.
 | etcd shows that the origins have stopped renewing their leases | All origins are down. The hosts stay connected, and their shows continue when an origin returns. After this finding, the two below take about 10 s, so that an election in etcd ends no show. |
 | etcd shows that the origins are running | The node is cut off, unless the origins of one zone answer it. |
 | etcd does not answer either | The node is cut off, alone or with its zone. If the origins' machines still refuse or accept connections, as when the whole cluster restarts or is paused, it first waits for at least 30 s. |
+
+## Origins that return at new addresses
+
+In one of three runs of `TestHelmChart`, an ingest node passed its readiness probe after a restart of all pods, and then refused the host as cut off. It had counted silent rounds while its directory
+was empty or listed the old addresses, and reached the limit in the round in which it first saw the new origins. The count now starts again when most of the listed processes are new.
+Restarting it for any new origin was rejected, because one origin in a crash loop would then keep a node that is cut off from ever releasing its hosts.
+The cause was found by reading. A unit test shows it, and the failed run's log of that node was not kept.

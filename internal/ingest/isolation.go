@@ -93,6 +93,7 @@ func (m *isolationMonitor) run(ctx context.Context, onChange func(isIsolated boo
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	isOutageConfirmed := false
+	var silentOrigins []topology.Node
 	for silentRoundCount, roundLimit := 0, isolatedRoundCount; wait.Sleep(ctx, probeInterval); {
 		if cutOffTime := m.regionCutOffTime.Load(); cutOffTime != nil {
 			if _, err := m.isAnyOriginRunning(ctx, nil); err == nil {
@@ -101,6 +102,8 @@ func (m *isolationMonitor) run(ctx context.Context, onChange func(isIsolated boo
 		}
 		if silentRoundCount++; m.hasContact.Swap(false) {
 			silentRoundCount, isOutageConfirmed = 0, false
+		} else if origins := m.listOrigins(); silentRoundCount == 1 || !m.isIsolated.Load() && areMostOriginsNew(origins, silentOrigins) {
+			silentRoundCount, silentOrigins = 1, origins // The silence of earlier processes says nothing about these.
 		}
 		if isIsolated := silentRoundCount >= roundLimit; m.isIsolated.Swap(isIsolated) != isIsolated {
 			onChange(isIsolated)
@@ -134,6 +137,17 @@ func (m *isolationMonitor) run(ctx context.Context, onChange func(isIsolated boo
 			roundLimit = recoveryRoundCount
 		}
 	}
+}
+
+// areMostOriginsNew reports whether over half of the processes in current are not in previous.
+func areMostOriginsNew(current, previous []topology.Node) bool {
+	newCount := 0
+	for _, origin := range current {
+		if !slices.ContainsFunc(previous, func(known topology.Node) bool { return known.BootID == origin.BootID }) {
+			newCount++
+		}
+	}
+	return 2*newCount > len(current)
 }
 
 func (m *isolationMonitor) probeOrigin(ctx context.Context, origin topology.Node, hasOneZone bool) {

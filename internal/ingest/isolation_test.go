@@ -118,3 +118,46 @@ func TestElectionDuringAnOutageOfAllOriginsIsolatesNoNode(t *testing.T) {
 		require.InDelta(t, 29, (<-changeTimes).Seconds(), 2)
 	})
 }
+
+func TestSilenceCountsOnlyAgainstTheOriginsThatWereProbed(t *testing.T) {
+	for name, test := range map[string]struct {
+		// listBootIDs returns the directory's origins, of which those with a BootID of 100 or more answer.
+		listBootIDs func(elapsed time.Duration) []uint64
+		isIsolated  bool
+	}{
+		"all origins move just before the limit": {listBootIDs: func(elapsed time.Duration) []uint64 {
+			return map[bool][]uint64{false: {1, 2, 3}, true: {101, 102, 103}}[elapsed > 2900*time.Millisecond]
+		}},
+		"the directory loads just before the limit": {listBootIDs: func(elapsed time.Duration) []uint64 {
+			return map[bool][]uint64{true: {101, 102, 103}}[elapsed > 2900*time.Millisecond]
+		}},
+		"one unreachable origin keeps restarting": {isIsolated: true, listBootIDs: func(elapsed time.Duration) []uint64 {
+			return []uint64{1, 2, 3 + uint64(elapsed/time.Second)}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				startTime := time.Now()
+				monitor := &isolationMonitor{
+					listOrigins: func() (origins []topology.Node) {
+						for index, bootID := range test.listBootIDs(time.Since(startTime)) {
+							origins = append(origins, topology.Node{Zone: strconv.Itoa(index), BootID: bootID})
+						}
+						return origins
+					},
+					dialOrigin: func(_ context.Context, origin topology.Node) error {
+						if origin.BootID < 100 {
+							return context.DeadlineExceeded
+						}
+						return nil
+					},
+					isOriginRunning: func(context.Context, topology.Node) (bool, error) { return true, nil },
+				}
+				var wasIsolated atomic.Bool
+				go monitor.run(t.Context(), func(bool) { wasIsolated.Store(true) })
+				<-time.After(4100 * time.Millisecond)
+				require.Equal(t, test.isIsolated, wasIsolated.Load())
+			})
+		})
+	}
+}
