@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"time"
 
 	"vaselka/internal/origin/native"
@@ -49,19 +50,36 @@ func (c chargedConn) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// adapterConn renews its deadline with each read, once its encoder is authenticated.
+// adapterConn renews its deadline with each read and write, once its encoder is authenticated.
 type adapterConn struct {
 	chargedConn
 	client client
 	// openTime is when the connection entered the listen queue.
 	openTime time.Time
+	pauses   *pauseMonitor
 }
 
+// Read outlasts a pause of the node, after which an expired deadline says nothing about the encoder.
 func (c *adapterConn) Read(buffer []byte) (int, error) {
-	if c.client.slot.isAuthenticated.Load() {
-		_ = c.SetDeadline(time.Now().Add(adapterSilenceTimeout)) // Read reports a closed socket.
+	if !c.client.slot.isAuthenticated.Load() {
+		return c.chargedConn.Read(buffer)
 	}
-	return c.chargedConn.Read(buffer)
+	for {
+		startTime := time.Now()
+		_ = c.SetDeadline(startTime.Add(adapterSilenceTimeout)) // Read reports a closed socket.
+		size, err := c.chargedConn.Read(buffer)
+		if size > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(startTime) < adapterSilenceTimeout || !c.pauses.hasPausedSince(startTime) {
+			return size, err
+		}
+	}
+}
+
+// Write has its own deadline, so that a refusal can follow a read that has timed out.
+func (c *adapterConn) Write(data []byte) (int, error) {
+	if c.client.slot.isAuthenticated.Load() {
+		_ = c.SetWriteDeadline(time.Now().Add(adapterSilenceTimeout)) // Write reports a closed socket.
+	}
+	return c.chargedConn.Write(data)
 }
 
 func (c *adapterConn) interruptRead() { _ = c.SetReadDeadline(time.Now()) }

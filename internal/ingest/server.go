@@ -141,7 +141,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, slot *socketS
 	if isTLS {
 		stream, firstByte, err = peekFirstByte(tls.Server(stream, s.TLSConfig))
 	}
-	conn := &adapterConn{chargedConn: chargedConn{stream, slot}, client: client{slot: slot, lacksRequiredTLS: s.IsTLSRequired && !isTLS}, openTime: openTime}
+	conn := &adapterConn{chargedConn: chargedConn{stream, slot}, client: client{slot: slot, lacksRequiredTLS: s.IsTLSRequired && !isTLS}, openTime: openTime, pauses: &s.pauses}
 	switch {
 	case err != nil:
 		s.Logger.Debug("ingest connection failed", "remote_address", socket.RemoteAddr(), "error", err)
