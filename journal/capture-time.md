@@ -142,3 +142,12 @@ over 0.4 s, the writer shifts the new dates by that difference. A new writer kee
 After a silence, an encoder often sends a backlog of old frames. At each old keyframe, the writer waits up to 400 ms for a newer
 one, but not beyond the time at which the next gap is due. The part of a backlog that arrives at once is therefore skipped, and the
 rest is published. A native encoder keeps its backlog itself, and skips to live behind a discontinuity when that backlog is 6 s old.
+
+## Two waits that were longer than intended
+
+**A late keyframe waited for the next gap.** Its 400 ms were checked only when another frame arrived. TCP with a long round trip delivers one window and then nothing, so the
+keyframe waited for up to 1 s. The packager's deadline now includes that wait, which also ends once no picture has arrived for 100 ms.
+
+**A paused node took its own pause for its host's silence.** `rtmp-backlog.yaml` recovered from a pause of 36 s in 3.7 s, where the target is 3. The socket's deadline of 30 s had
+expired in the pause. The read failed although data was waiting, and the write of the refusal failed too. The encoder was told nothing, and went on sending for the 2 s in which the node
+lingers. A read now outlasts a pause of the node, and a write has its own deadline.

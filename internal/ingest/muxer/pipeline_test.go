@@ -93,6 +93,8 @@ type pipeline struct {
 	formats    []media.Format
 	nextEntry  uint64
 	records    []*media.Record
+	// listedTimes holds the time at which each record was packaged.
+	listedTimes map[*media.Record]time.Time
 	// classified holds the classifier's output.
 	classified []media.Frame
 	// repairCause is that of the newest loss that a transcoder would have avoided.
@@ -104,7 +106,7 @@ type pipeline struct {
 }
 
 func runPipeline(t require.TestingT, messages []message) (*pipeline, error) {
-	p := &pipeline{t: t, now: epoch}
+	p := &pipeline{t: t, now: epoch, listedTimes: map[*media.Record]time.Time{}}
 	p.packager, _ = packager.New(packager.Config{FirstSequence: 1000}, epoch)
 	slices.SortStableFunc(messages, func(a, b message) int {
 		return cmp.Or(cmp.Compare(a.arrivalTime, b.arrivalTime), cmp.Compare(a.Track, b.Track))
@@ -125,6 +127,7 @@ func runPipeline(t require.TestingT, messages []message) (*pipeline, error) {
 			}
 			p.packageOutputs()
 			p.packager.Tick(p.now)
+			p.takeRecords()
 		}
 		p.now = arrivalTime
 		if err := cmp.Or(p.classifier.Add(first.format, frames, p.now), p.multiplexOutputs()); err != nil {
@@ -136,10 +139,14 @@ func runPipeline(t require.TestingT, messages []message) (*pipeline, error) {
 	err := cmp.Or(p.multiplexOutputs(), p.muxer.Flush())
 	p.packageOutputs()
 	p.packager.Flush(p.now)
-	for _, output := range p.packager.TakeOutputs() {
-		p.records = append(p.records, output.Record)
-	}
+	p.takeRecords()
 	return p, err
+}
+
+func (p *pipeline) takeRecords() {
+	for _, output := range p.packager.TakeOutputs() {
+		p.records, p.listedTimes[output.Record] = append(p.records, output.Record), p.now
+	}
 }
 
 func (p *pipeline) multiplexOutputs() error {

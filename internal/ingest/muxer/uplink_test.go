@@ -174,3 +174,18 @@ func TestStallOfAnyLengthAfterASilentPauseKeepsItsDates(t *testing.T) {
 		}
 	}
 }
+
+// TCP with a long round trip delivers one window, and then nothing until the next.
+func TestLateKeyframeIsPublishedWhenItsBurstEnds(t *testing.T) {
+	for _, burstSecond := range []float64{8.8, 9.1, 9.5} {
+		messages := editMessages(buildMessages(1, 16*second), applyFrom(4.1, func(m *message) {
+			if m.arrivalTime = int64(burstSecond*second) + m.captureTime/1000; m.captureTime >= 5.5*second {
+				m.arrivalTime = max(m.arrivalTime+4*second, m.captureTime)
+			}
+		}))
+		p, err := runPipeline(t, messages)
+		require.NoError(t, err)
+		listedTime := p.listedTimes[p.checkDates(messages, 150*millisecond)[fmt.Sprint(0, 5*second)].record]
+		require.InDelta(t, burstSecond+0.1, listedTime.Sub(epoch).Seconds(), 0.06)
+	}
+}

@@ -1,6 +1,7 @@
 package packager
 
 import (
+	"slices"
 	"time"
 
 	"vaselka/internal/media"
@@ -12,7 +13,8 @@ const (
 	LossTimeout = 1500 * time.Millisecond
 	gapDuration = time.Second
 	// lateKeyframeDelay is how long a keyframe in an interval that gaps have marked waits for a backlog to deliver a newer one.
-	lateKeyframeDelay = 2 * media.PartTarget
+	// A backlog has arrived once no picture has followed for backlogTimeout.
+	lateKeyframeDelay, backlogTimeout = 2 * media.PartTarget, media.PartTarget / 2
 )
 
 // Deadline returns the time at which Tick must next be called. It is zero if there is none.
@@ -20,22 +22,26 @@ func (p *Packager) Deadline() time.Time {
 	if !p.HasStarted() || p.IsEnded() {
 		return time.Time{}
 	}
+	if s := p.session; p.IsLossMarked() && !s.isAnchored() && s.findNewestKeyframe() != nil {
+		return slices.MinFunc([]time.Time{p.lossDeadline, s.keyframeArrivalTime.Add(lateKeyframeDelay), s.lastArrivalTime.Add(backlogTimeout)}, time.Time.Compare)
+	}
 	return p.lossDeadline
 }
 
 // RestartLossTimeout postpones the next gap. A caller uses it when the cluster, not the encoder, held frames back.
 func (p *Packager) RestartLossTimeout(now time.Time) { p.lossDeadline = now.Add(LossTimeout) }
 
-// Tick emits the gaps that are due, or the end once they have lasted for the idle timeout.
+// Tick publishes a late keyframe that has waited, and emits the gaps that are due, or the end once they have lasted for the idle timeout.
 func (p *Packager) Tick(now time.Time) {
 	for deadline := p.Deadline(); !deadline.IsZero() && !now.Before(deadline); deadline = p.Deadline() {
+		isGapDue := deadline.Equal(p.lossDeadline)
 		if p.IsEmpty() {
 			p.prepareFirstGap(now)
-		} else if time.Duration(p.gapCount)*gapDuration >= p.config.IdleTimeout {
+		} else if isGapDue && time.Duration(p.gapCount)*gapDuration >= p.config.IdleTimeout {
 			p.End(now)
 			return
 		}
-		if s := p.session; !s.isAnchored() && p.unlistedDuration == 0 {
+		if s := p.session; !s.isAnchored() && (p.unlistedDuration == 0 || !isGapDue) {
 			if s.findAnchor(true); s.isAnchored() {
 				p.packageParts(&s.findLeader().frames[0], now)
 				continue
@@ -98,14 +104,19 @@ func (p *Packager) endSegmentBeforeLoss(frame *media.Frame, delayIncrease time.D
 	}
 }
 
-// findAnchor restarts packaging at the newest queued keyframe. One in an interval that gaps have marked is late.
-func (s *session) findAnchor(acceptsLateKeyframe bool) {
-	var keyframe *media.Frame
+// findNewestKeyframe returns the keyframe at which a session without an anchor would restart, or nil.
+func (s *session) findNewestKeyframe() (keyframe *media.Frame) {
 	for index := range s.rungs {
 		if frames := s.rungs[index].frames; len(frames) > 0 && (keyframe == nil || frames[0].DecodeTime > keyframe.DecodeTime) {
 			keyframe = &frames[0]
 		}
 	}
+	return keyframe
+}
+
+// findAnchor restarts packaging at the newest queued keyframe. One in an interval that gaps have marked is late.
+func (s *session) findAnchor(acceptsLateKeyframe bool) {
+	keyframe := s.findNewestKeyframe()
 	if keyframe == nil {
 		return
 	}
