@@ -77,3 +77,33 @@ A picture was late if its time lay over 300 ms before the end of the pause. But 
 
 - In seed 852, the picture before it followed the pause by a whole frame interval, and a lookahead's pace passed that delay on. The pace now ends at 300 ms after a picture's own time.
 - In seed 7008, a pause within an open group ended earlier than the previous one, which had included the reorder delay. The end of a pause now never moves back.
+
+## Gray pictures in place of gaps
+
+Without a transcoder, a long still cost the audio up to the next keyframe too, and the host was reported as away while speaking. Two questions were open.
+
+**Can the pictures be kept?** No. Let a still start at S and last D > 1.25 s, with a lookahead of L.
+
+1. The pictures of S - L to S leave the encoder from S + D on. D has no bound, and is unknown until then.
+2. A playlist must change within 1.5 s, so their time has been listed by then, and P1 forbids changing it. It holds either the audio with a held picture, or a gap.
+3. A gap loses the live audio for all of D. That is worse than L of pictures.
+4. Otherwise the pictures must follow at a later media time. With that time's date they look newer by D. With their own date, two segments with media have
+   the same dates, cues and recordings no longer name one frame, and the audio beside them is another time's.
+5. Without a decoder at the node, the pictures up to the next keyframe refer to them. H.264 has no picture that is decoded and not output, and Media Source
+   Extensions drop a frame outside their append window before they decode it. Sending them at all is case 4.
+
+A transcoder therefore loses exactly L, and pass-through the pictures up to a keyframe. That is now an assumption of the promises.
+
+**Must the audio go with them?** No. It needed only some picture beside it.
+
+| Option | Assessment |
+|---|---|
+| Parts with only audio | Browsers play only where every track has samples. |
+| Hold the still up to the keyframe | A moving scene would look like a current still, without a mark, for up to 8.3 s. |
+| **Hold it while the classifier reports the pause, and then send gray IDR pictures, behind a discontinuity** | Chosen. The edge already builds such pictures for gaps. They show no scene, and a viewer can join at each. |
+
+Each gray picture costs a byte for each macroblock, which is 290 kbit/s at 720p. They start 300 ms into a loss, so a repair that takes over at once shows none. A ladder gets them
+only when all its tracks are lost, because gaps in one rung make players change to a better one.
+
+`TestLongStillLosesNoAudioBeforeTheNextKeyframe` has 162 cases in virtual time, and none loses an audio frame or lists a gap. The first version lost audio in 6, all of one ladder:
+its rungs had ended up to 200 ms apart, and the packager flushes only what every rung has. The shorter ones are now held up to the common start.

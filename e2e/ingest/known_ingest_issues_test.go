@@ -41,15 +41,3 @@ func TestPauseOfTheWholeClusterDisconnectsNoHost(t *testing.T) {
 	require.False(t, current.WaitForParts(t, 40)[39].IsGap)
 	require.False(t, host.HasExited())
 }
-
-// The encoder's second keyframe is its picture 250, which is 3.3 s after the still.
-func TestKnownIssueLongStillWithoutATranscoderLosesMediaUntilTheNextKeyframe(t *testing.T) {
-	t.Parallel()
-	current := harness.RecordChannel(t, harness.StartCluster(t, harness.ConfigureIngestNodes([]string{"--transcode-cores=0"})), "shop", "72p")
-	startStillWithLookahead(t, current, 2500*time.Millisecond, "ingest-1")
-	parts := current.WaitForParts(t, 70)
-	require.False(t, hasGap(parts[:15]), "a gap precedes the still")
-	require.False(t, hasGap(parts[65:]), "the video has not resumed")
-	gaps := slices.DeleteFunc(slices.Clone(parts), func(part harness.RecordedPart) bool { return !part.IsGap })
-	harness.ExpectKnownIssue(t, "MEDIA-441", harness.DescribeViolation(len(gaps) > 0, "%d parts after a still of 2.5 s are gaps, expected none", len(gaps)))
-}

@@ -19,6 +19,7 @@ import (
 	"vaselka/internal/control/admin"
 	"vaselka/internal/media"
 	"vaselka/internal/media/aac"
+	"vaselka/internal/media/fmp4"
 )
 
 func hasGap(parts []harness.RecordedPart) bool {
@@ -127,17 +128,41 @@ func TestLongStillOfADefaultEncoderIsTranscodedUntilTheVideoIsRegular(t *testing
 	require.Equal(t, parts[0].Format.Video[0].SPS, parts[len(parts)-1].Format.Video[0].SPS)
 }
 
-//ci:extended it waits for a keyframe of a default encoder
-func TestLongStillWithoutATranscoderIsAGapWithAHealthReason(t *testing.T) {
+// The encoder's second keyframe is its picture 250, which is 3.3 s after the still.
+//
+//ci:extended the browser must keep up with real time
+func TestLongStillWithoutATranscoderKeepsItsAudioBesideGrayPictures(t *testing.T) {
 	t.Parallel()
-	current := recordPassThrough(t)
-	startStillWithLookahead(t, current, 2500*time.Millisecond, "origin-1")
-	harness.WaitUntil(t, "a gap", func() bool { return hasGap(current.ListParts()) })
-	harness.WaitUntil(t, "video after the gap", func() bool { return !hasGap(current.WaitForParts(t, 1)) })
-	harness.WaitUntil(t, "the cause in the channel's health", func() bool {
+	for _, nodeName := range []string{"origin-1", "ingest-1"} {
+		current := harness.RecordChannel(t, harness.StartCluster(t, harness.ConfigureIngestNodes([]string{"--transcode-cores=0"})), "shop", "72p")
+		page := harness.OpenPage(t, "about:blank")
+		startStillWithLookahead(t, current, 2500*time.Millisecond, nodeName)
+		current.WaitForParts(t, 1)
+		require.NoError(t, page.Navigate(t.Context(), current.Cluster.PlaybackURL+"/watch/shop"))
+		harness.WaitUntil(t, "70 parts", func() bool { return len(current.ListParts()) >= 70 })
+		parts := current.ListParts()[:70]
+		checkAudioIsContinuous(t, parts, 100*time.Millisecond)
+		require.Equal(t, parts[0].Segment.DiscontinuityCount+2, parts[69].Segment.DiscontinuityCount)
+		require.InDelta(t, 33, countGrayPictures(t, parts), 4)
 		health, _ := current.FetchHealth(t)
-		return strings.Contains(fmt.Sprint(health), "only an ingest node with free transcoding capacity can repair that")
-	})
+		require.Contains(t, fmt.Sprint(health), "only an ingest node with free transcoding capacity can repair that")
+		harness.WaitForLivePicture(t, page)
+		require.Zero(t, harness.EvaluateScript[int](t, page, "playback.getStatus().stallCount"))
+	}
+}
+
+// countGrayPictures requires a strict decoder to accept all frames of the parts.
+func countGrayPictures(t *testing.T, parts []harness.RecordedPart) int {
+	const pictureSize = 128 * 72 * 3 / 2
+	initSection, err := fmp4.BuildInitSection(&parts[0].Format.Video[0], nil)
+	require.NoError(t, err)
+	pieces := [][]byte{initSection}
+	for _, part := range parts {
+		video := slices.DeleteFunc(slices.Clone(part.Frames), func(frame media.Frame) bool { return frame.Track == media.AudioTrack })
+		pieces, _ = (&fmp4.Fragment{Video: video}).AppendSlices(pieces)
+	}
+	samples := harness.PipeThroughFFmpeg(t, "-xerror -err_detect explode -i - -fps_mode passthrough -enc_time_base 1/90000 -f rawvideo -", slices.Concat(pieces...))
+	return bytes.Count(samples, bytes.Repeat([]byte{0x80}, pictureSize))
 }
 
 // Only the recorded rung has B-frames, and a group of them lasts up to 0.9 s without a pause.

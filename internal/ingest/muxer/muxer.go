@@ -3,11 +3,12 @@
 //
 // A frame passes these stages, each in its own file:
 //
-//	assembler  the parameter sets that each picture uses
-//	video      frames that each start where the previous one ended, and fit in a part
-//	audio      times that follow the count of samples
-//	probe      bitrates and the keyframe interval, before the first session
-//	output     interleaved tracks, and a new session for each change of format
+//	assembler    the parameter sets that each picture uses
+//	video        frames that each start where the previous one ended, and fit in a part
+//	placeholder  gray pictures beside the audio, in place of video that cannot pass through
+//	audio        times that follow the count of samples
+//	probe        bitrates and the keyframe interval, before the first session
+//	output       interleaved tracks, and a new session for each change of format
 package muxer
 
 import (
@@ -118,6 +119,7 @@ func (m *Muxer) addVideo(track *videoTrack, trackIndex int, frames []media.Frame
 		}
 		track.motionDuration = m.motionDuration
 		track.addFrame(frame)
+		m.startPlaceholders()
 		if err := m.checkQueueLimits(); err != nil {
 			return err
 		}
@@ -168,7 +170,7 @@ type Repair struct {
 // TakeRepair returns the repair that the video since the previous call needs.
 func (m *Muxer) TakeRepair() (repair Repair) {
 	for _, track := range m.video {
-		if repair.IsLost = repair.IsLost || track.lossCause != "" && track.repairCause != ""; !track.isLost {
+		if repair.IsLost = repair.IsLost || track.lossCause != "" && track.repairCause != ""; !track.isLost && !track.hasLatePictures {
 			track.lossCause = ""
 		}
 		repair.Cause, repair.StartTime, track.repairCause = cmp.Or(repair.Cause, track.repairCause), max(repair.StartTime, track.presentationTime+1), ""

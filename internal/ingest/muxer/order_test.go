@@ -326,12 +326,3 @@ func applyIfArrivingBetween(start, end float64, apply edit) edit {
 		return m.arrivalTime >= int64(start*second) && m.arrivalTime < int64(end*second)
 	}, apply)
 }
-
-func TestStillThatNobodyCanJoinBecomesAGapWithACause(t *testing.T) {
-	messages := editMessages(buildMessages(1, 30*second), applyToVideo(applyBetween(2.5, 25, removeMessage)))
-	p, err := runPipeline(t, messages)
-	require.NoError(t, err)
-	require.Zero(t, p.checkMarks(messages))
-	require.InDelta(t, 7, p.countGaps(), 1)
-	require.Contains(t, p.repairCause, "viewers can join only at a keyframe")
-}

@@ -29,6 +29,7 @@ const (
 	MaxReorderedInterval = 170 * millisecond
 
 	unjoinableCause   = "the video pauses, and viewers can join only at a keyframe"
+	lateCause         = "pictures arrive after a pause has taken their time, as they do from an encoder with a lookahead"
 	unrepeatableCause = "the video pauses at a picture that cannot be repeated"
 )
 
@@ -38,6 +39,9 @@ type videoTrack struct {
 	assembler assembler
 	skips     avc.SkipPictureBuilder
 	queue     queue
+	// keyframeFormat has the format of the newest keyframe, and no frame.
+	keyframeFormat queuedFrame
+	placeholder    placeholder
 
 	// waiting holds the pictures whose group is incomplete or is not yet due.
 	waiting []picture
@@ -52,6 +56,8 @@ type videoTrack struct {
 	hasPicture bool
 	// isLost reports a loss that no picture has followed yet, and isPaused that the newest queued frame is a skip picture.
 	isLost, isPaused bool
+	// hasLatePictures reports that pictures were dropped in a pause. The loss starts where that pause ends.
+	hasLatePictures bool
 	// maxStep bounds the next decode interval of a pause. WebKit takes an interval of over twice the longest one so far for a
 	// discontinuity, and then drops every frame up to a keyframe.
 	maxStep int64
@@ -89,10 +95,18 @@ func (t *videoTrack) addFrame(frame media.Frame) {
 		t.recordLoss("")
 	}
 	if frame.IsLate {
-		t.recordLoss("pictures arrive after a pause has taken their time, as they do from an encoder with a lookahead")
-	} else if added, isDecodable := t.assembler.assemble(frame); isDecodable {
+		wasLost := t.isLost
+		t.recordLoss(lateCause)
+		t.isLost, t.hasLatePictures = wasLost, true
+		return
+	} else if t.hasLatePictures {
+		t.recordLoss(lateCause)
+	}
+	if added, isDecodable := t.assembler.assemble(frame); isDecodable {
 		t.waiting = append(t.waiting, added)
 		t.queueGroups(false)
+	} else if len(t.waiting) == 0 {
+		t.advancePlaceholder(frame.DecodeTime + min(int64(frame.CompositionOffset)-t.reorderDelay, 0))
 	}
 }
 
@@ -100,7 +114,10 @@ func (t *videoTrack) addFrame(frame media.Frame) {
 func (t *videoTrack) recordLoss(repairCause string) {
 	t.completePicture(t.interval)
 	t.repairCause, t.lossCause = cmp.Or(repairCause, t.repairCause), repairCause
-	t.isLost, t.assembler.activeSPS, t.waiting = t.hasPicture, nil, nil
+	t.isLost, t.hasLatePictures, t.assembler.activeSPS, t.waiting = t.hasPicture, false, nil, nil
+	if repairCause == "" {
+		t.placeholder.pictures = [2][]byte{} // The classifier has dropped the audio too.
+	}
 }
 
 // queueGroups queues the complete groups that are due. A recording sends the first pictures after a pause before that pause, and
@@ -146,6 +163,9 @@ func (t *videoTrack) dropGroup(length int, repairCause string) {
 
 // fillInterval continues the track up to the group that starts with first. It reports false if a skip picture cannot be built.
 func (t *videoTrack) fillInterval(first *picture, presentationTime int64) bool {
+	if t.isLost {
+		t.fillLoss(presentationTime - t.reorderDelay)
+	}
 	if !t.hasPicture || first.IsKeyframe && !t.skips.HasSPS(first.slice.SPS) {
 		// A lower delay would move this keyframe's decode time away from those of the other rungs.
 		t.reorderDelay = min(max(presentationTime-first.DecodeTime, t.reorderDelay), maxReorderDelay)
@@ -167,7 +187,7 @@ func (t *videoTrack) fillInterval(first *picture, presentationTime int64) bool {
 // queueGroup takes a group in decode order, and its sorted presentation times.
 func (t *videoTrack) queueGroup(group []picture, times []int64) {
 	if t.arrangeGroup(group, times); group[0].IsKeyframe {
-		t.keyframeTime = t.endTime
+		t.keyframeTime, t.keyframeFormat = t.endTime, queuedFrame{sps: group[0].slice.SPS, pps: group[0].slice.PPS, display: group[0].display}
 	}
 	group[0].FollowsLoss, t.hasPicture, t.isLost, t.isPaused = t.isLost, true, false, false
 	decodeTimes := t.calculateDecodeTimes(group, times)
@@ -251,9 +271,14 @@ func (t *videoTrack) completePicture(duration int64) {
 	t.endTime, t.maxStep, t.pending = t.endTime+int64(t.pending.Duration), 2*int64(t.pending.Duration), picture{}
 }
 
-// measureSkipStep returns the duration up to the next boundary of skip pictures that is not too near, or a part of it.
+// measureGridStep returns the duration up to the next boundary of skip pictures that is not too near.
+func (t *videoTrack) measureGridStep() int64 {
+	return skipDuration - measureGridOffset(t.endTime+t.reorderDelay+minFrameDuration) + minFrameDuration
+}
+
+// measureSkipStep returns the result of measureGridStep, or a part of it.
 func (t *videoTrack) measureSkipStep() int64 {
-	step := skipDuration - measureGridOffset(t.endTime+t.reorderDelay+minFrameDuration) + minFrameDuration
+	step := t.measureGridStep()
 	if limit := max(cmp.Or(t.maxStep, step), 2*minFrameDuration); step > limit {
 		return min(limit, step-minFrameDuration)
 	}
@@ -262,11 +287,13 @@ func (t *videoTrack) measureSkipStep() int64 {
 
 // addPause queues skip pictures up to the boundary that is nearest to decodeTime.
 func (t *videoTrack) addPause(decodeTime int64) {
-	decodeTime += skipDuration/2 - measureGridOffset(decodeTime+t.reorderDelay+skipDuration/2)
-	if t.isLost && decodeTime-t.endTime > minFrameDuration {
+	if t.isLost {
 		t.repairCause = cmp.Or(t.lossCause, t.repairCause)
+		t.advancePlaceholder(decodeTime)
+		return
 	}
-	if !t.hasPicture || t.isLost || decodeTime-t.endTime < minFrameDuration {
+	decodeTime += skipDuration/2 - measureGridOffset(decodeTime+t.reorderDelay+skipDuration/2)
+	if !t.hasPicture || decodeTime-t.endTime < minFrameDuration {
 		return
 	}
 	if duration := decodeTime + t.reorderDelay - t.pictureTime; duration > maxStillDuration {
