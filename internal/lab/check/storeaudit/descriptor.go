@@ -3,6 +3,7 @@ package storeaudit
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -23,7 +24,7 @@ type rungPart struct {
 
 func parseDescriptor(data []byte) (parsed descriptor, isValid bool) {
 	fields := &fieldReader{remaining: data}
-	parsed.Channel = fields.readText()
+	parsed.Channel = string(fields.readText())
 	fields.skipNumbers(2) // generation, committed count
 	if version := fields.readNumber(); version < 3 {
 		parsed.readPositionalHeader(fields)
@@ -35,15 +36,17 @@ func parseDescriptor(data []byte) (parsed descriptor, isValid bool) {
 
 func (d *descriptor) readNumberedHeader(fields *fieldReader) {
 	const timelineField, positionField, ladderField, partsField = 1, 3, 11, 12
-	header := fields.parseMessage(fields.readText())
-	position := fields.parseMessage(header.getText(positionField))
-	d.Timeline, d.Sequence, d.Part = fmt.Sprintf("%016x", header.numbers[timelineField]), position.numbers[1], int(position.numbers[2])
-	for _, encoded := range header.texts[ladderField] {
-		d.rungNames = append(d.rungNames, fields.parseMessage(encoded).getText(1))
-	}
-	for _, encoded := range header.texts[partsField] {
-		part := fields.parseMessage(encoded)
-		d.parts = append(d.parts, rungPart{size: part.numbers[1], checksum: uint32(part.numbers[2])})
+	header := fields.readText()
+	position := fields.findField(header, positionField).text
+	d.Timeline = fmt.Sprintf("%016x", fields.findField(header, timelineField).value)
+	d.Sequence, d.Part = fields.findField(position, 1).value, int(fields.findField(position, 2).value)
+	for entry := range fields.listFields(header) {
+		switch entry.number {
+		case ladderField:
+			d.rungNames = append(d.rungNames, string(fields.findField(entry.text, 1).text))
+		case partsField:
+			d.parts = append(d.parts, rungPart{size: fields.findField(entry.text, 1).value, checksum: uint32(fields.findField(entry.text, 2).value)})
+		}
 	}
 }
 
@@ -54,7 +57,7 @@ func (d *descriptor) readPositionalHeader(fields *fieldReader) {
 	d.Sequence, d.Part = fields.readNumber(), int(fields.readNumber())
 	fields.skipNumbers(7) // kind, end of segment, target duration, media time, duration, date, discontinuity count
 	fields.readList(func() {
-		d.rungNames = append(d.rungNames, fields.readText())
+		d.rungNames = append(d.rungNames, string(fields.readText()))
 		fields.skipNumbers(3) // width, height, bitrate
 		fields.readText()     // codecs
 	})
@@ -68,36 +71,42 @@ func (d *descriptor) readPositionalHeader(fields *fieldReader) {
 	})
 }
 
-// message holds the fields of a message of Protocol Buffers, by number.
-type message struct {
-	numbers map[protowire.Number]uint64
-	texts   map[protowire.Number][]string
+// field is one field of a message of Protocol Buffers. A varint sets value, and a length-prefixed string sets text.
+type field struct {
+	number protowire.Number
+	value  uint64
+	text   []byte
 }
 
-func (m message) getText(number protowire.Number) string {
-	if values := m.texts[number]; len(values) > 0 {
-		return values[0]
+func (r *fieldReader) listFields(message []byte) iter.Seq[field] {
+	return func(yield func(field) bool) {
+		for len(message) > 0 {
+			number, wireType, size := protowire.ConsumeField(message)
+			if size < 0 {
+				r.hasFailed = true
+				return
+			}
+			entry, encoded := field{number: number}, fieldReader{remaining: message[:size]}
+			if encoded.skipNumbers(1); wireType == protowire.VarintType {
+				entry.value = encoded.readNumber()
+			} else if wireType == protowire.BytesType {
+				entry.text = encoded.readText()
+			}
+			if message = message[size:]; !yield(entry) {
+				return
+			}
+		}
 	}
-	return ""
 }
 
-func (r *fieldReader) parseMessage(encoded string) message {
-	parsed := message{numbers: map[protowire.Number]uint64{}, texts: map[protowire.Number][]string{}}
-	for data := []byte(encoded); len(data) > 0; {
-		number, wireType, size := protowire.ConsumeField(data)
-		if size < 0 {
-			r.hasFailed = true
-			break
+// findField returns the zero value if message has no field with that number.
+func (r *fieldReader) findField(message []byte, number protowire.Number) field {
+	for entry := range r.listFields(message) {
+		if entry.number == number {
+			return entry
 		}
-		value := &fieldReader{remaining: data[:size]}
-		if value.skipNumbers(1); wireType == protowire.VarintType {
-			parsed.numbers[number] = value.readNumber()
-		} else if wireType == protowire.BytesType {
-			parsed.texts[number] = append(parsed.texts[number], value.readText())
-		}
-		data = data[size:]
 	}
-	return parsed
+	return field{}
 }
 
 // fieldReader reads varints and length-prefixed strings, and returns zero values after a failure.
@@ -122,13 +131,13 @@ func (r *fieldReader) skipNumbers(count int) {
 	}
 }
 
-func (r *fieldReader) readText() string {
+func (r *fieldReader) readText() []byte {
 	size := r.readNumber()
 	if size > uint64(len(r.remaining)) {
 		r.hasFailed = true
-		return ""
+		return nil
 	}
-	text := string(r.remaining[:size])
+	text := r.remaining[:size]
 	r.remaining = r.remaining[size:]
 	return text
 }
