@@ -23,17 +23,21 @@ func (c *Conn) continueLimitedRead() {
 	}
 }
 
+// EnableDiscard lets Discard learn from the kernel whether more input is queued, which saves a read.
+func (c *Conn) EnableDiscard() { enableQueueSizes(c.descriptor) }
+
 // Discard drops up to size bytes of a cleartext connection's input, on Linux without copying them, and returns their
 // number. Only HandleData may call it, and must then consume all of its data.
 func (c *Conn) Discard(size int) int {
-	discardedSize, err := discard(c.descriptor, size)
+	discardedSize, isDrained, err := discard(c.descriptor, size)
 	if err != nil {
 		if !isTransient(err) {
 			c.fail(os.NewSyscallError("read", err))
 		}
 		return 0
 	}
-	if discardedSize == size {
+	// The kernel reports later input with a new event, so a drained socket needs no further read.
+	if c.hasUnreadInput = !isDrained || c.hasInputEnded; c.hasUnreadInput {
 		c.loop.continueRead(c)
 	}
 	return discardedSize
@@ -41,10 +45,13 @@ func (c *Conn) Discard(size int) int {
 
 // HandleQueuedInput reads the input that a poll has reported ahead of its turn. Only a Schedule may call it.
 func (c *Conn) HandleQueuedInput() {
-	if c.state == stateOpen && c.hasUnreadInput {
+	if c.HasQueuedInput() {
 		c.read()
 	}
 }
+
+// HasQueuedInput reports that input which a poll has reported is waiting for its turn, since InputStart.
+func (c *Conn) HasQueuedInput() bool { return c.state == stateOpen && c.hasUnreadInput }
 
 // EventTime returns, during HandleData, when a poll last reported the connection. The data had arrived by then,
 // except for any that arrived after the current iteration's poll.

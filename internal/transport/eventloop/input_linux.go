@@ -9,12 +9,26 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func discard(descriptor, size int) (int, error) {
-	discardedSize, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(descriptor), 0, uintptr(size), unix.MSG_TRUNC, 0, 0)
-	if errno != 0 {
-		return 0, errno
+func enableQueueSizes(descriptor int) {
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_INQ, 1) // Without it, discard only costs a further read.
+}
+
+// discard sets isDrained only if it is known that the socket has no more input.
+func discard(descriptor, size int) (discardedSize int, isDrained bool, err error) {
+	var control struct {
+		header     unix.Cmsghdr
+		queuedSize int32
 	}
-	return int(discardedSize), nil
+	var vector unix.Iovec
+	vector.SetLen(size)
+	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	result, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&message)), unix.MSG_TRUNC)
+	if errno != 0 {
+		return 0, false, errno
+	}
+	hasQueuedSize := control.header.Level == unix.SOL_TCP && control.header.Type == unix.TCP_CM_INQ
+	return int(result), int(result) < size || hasQueuedSize && control.queuedSize == 0, nil
 }
 
 func enableArrivalTimes(descriptor int) bool {

@@ -34,7 +34,7 @@ func connectInputHandler(t *testing.T, loop *Loop, handler *inputHandler) net.Co
 func TestDiscardSkipsExactlyTheGivenBytes(t *testing.T) {
 	const skippedSize = 500_000
 	handler := &inputHandler{recordingHandler: newRecordingHandler()}
-	handler.onOpen = func(conn *Conn) { conn.SetReadLimit(1) }
+	handler.onOpen = func(conn *Conn) { conn.SetReadLimit(1); conn.EnableDiscard() }
 	remainingSize := skippedSize
 	handler.onData = func(data []byte) {
 		if data[0] == '-' {

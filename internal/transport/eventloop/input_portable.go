@@ -4,7 +4,12 @@ package eventloop
 
 import "time"
 
-func discard(descriptor, size int) (int, error) { return receive(descriptor, make([]byte, size)) }
+func enableQueueSizes(int) {}
+
+func discard(descriptor, size int) (discardedSize int, isDrained bool, err error) {
+	discardedSize, err = receive(descriptor, make([]byte, size))
+	return discardedSize, discardedSize < size, err
+}
 
 func enableArrivalTimes(int) bool { return false }
 

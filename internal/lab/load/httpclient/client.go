@@ -80,6 +80,8 @@ type Conn interface {
 	CancelLater(receiver Receiver)
 	// HandleQueuedInput makes the calls that are waiting for their turn in the loop. Only an eventloop.Schedule may use it.
 	HandleQueuedInput()
+	// FindQueuedInput returns the time since which input has been waiting for its turn in the loop, if any is.
+	FindQueuedInput() (start time.Time, isQueued bool)
 	// HasLaterInput reports, during HandleEnd, that the read has more bytes, which may have arrived after the response.
 	HasLaterInput() bool
 	// PauseReading stops reading responses permanently, as a frozen application does.
@@ -177,6 +179,9 @@ func (s *socket) dial(loop *eventloop.Loop, target *Target, handler eventloop.Ha
 	if s.conn = conn; err == nil && target.ReadsPacketTimes {
 		conn.EnableArrivalTimes()
 	}
+	if err == nil && target.DiscardsBodies {
+		conn.EnableDiscard()
+	}
 }
 
 // writeTimed returns the arguments of SendObserver.HandleSent.
@@ -199,6 +204,13 @@ func (s *socket) HandleQueuedInput() {
 	if s.conn != nil {
 		s.conn.HandleQueuedInput()
 	}
+}
+
+func (s *socket) FindQueuedInput() (start time.Time, isQueued bool) {
+	if s.conn == nil || !s.conn.HasQueuedInput() {
+		return time.Time{}, false
+	}
+	return s.conn.InputStart(), true
 }
 
 func (s *socket) pauseReading() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"vaselka/internal/transport/eventloop"
 )
@@ -103,6 +104,15 @@ func (p *http1Pool) HandleQueuedInput() {
 	for index := 0; index < len(p.conns); index++ {
 		p.conns[index].HandleQueuedInput()
 	}
+}
+
+func (p *http1Pool) FindQueuedInput() (start time.Time, isQueued bool) {
+	for _, conn := range p.conns {
+		if start, isQueued = conn.FindQueuedInput(); isQueued {
+			break
+		}
+	}
+	return start, isQueued
 }
 
 func (p *http1Pool) PauseReading() {

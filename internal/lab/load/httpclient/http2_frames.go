@@ -2,8 +2,10 @@ package httpclient
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,10 +22,13 @@ const (
 	typicalOutputSize = 128
 	// indexedStatusOK is entry 8 of HPACK's static table.
 	indexedStatusOK = 0x88
+	maxDeferredSize = 1024
 )
 
 var (
 	encodedCMSDName = hpack.AppendHuffmanString(nil, cmsdName)
+	// timingPrefixes start the values of Server-Timing that a player needs, with and without Huffman coding.
+	timingPrefixes = [][]byte{encodePrefix(upstreamMetric), encodePrefix(reportMetric), []byte(upstreamMetric), []byte(reportMetric)}
 	// literalCMSDName starts a field that enters no table.
 	literalCMSDName = appendLiteral(nil, 0, cmsdName)
 )
@@ -42,6 +47,9 @@ type frameReader struct {
 	hasLaterInput bool
 
 	decoder *hpack.Decoder
+	// deferredBlocks are header blocks that the decoder needs only for its table. An edge inserts a date every second, and
+	// decoding many at once misses the processor's cache only once.
+	deferredBlocks []byte
 	// isCMSDIndexed means that the server has put that field into its dynamic table, so that any block may refer to it.
 	isCMSDIndexed bool
 	// header and endsStream describe the header block that is being decoded.
@@ -49,7 +57,6 @@ type frameReader struct {
 	endsStream bool
 	// readsAllFields is set for a block whose fields are needed although its status is 200.
 	readsAllFields bool
-	blockCount     int
 	needsTiming    bool
 	// An edge repeats cmsd in every playlist while its machine is busy, which is the worst time to decode each block.
 	cmsd        string
@@ -191,29 +198,55 @@ func (c *http2Conn) handleFrame(frame http2.Frame) {
 	}
 }
 
-// sampledBlockInterval separates the header blocks that are searched for upstreamMetric, until one has it. It is odd, because
-// playlists and parts alternate.
-const sampledBlockInterval = 15
-
 func (c *http2Conn) startHeaderBlock(frame http2.FrameHeader, fragment []byte) {
 	c.header, c.endsStream = Header{}, frame.Flags.Has(http2.FlagHeadersEndStream)
 	_, afterName, hasCMSD := bytes.Cut(fragment, encodedCMSDName)
 	if hasCMSD && len(c.encodedCMSD) > 0 && bytes.HasPrefix(afterName, c.encodedCMSD) {
 		c.header.CMSDDynamic = c.cmsd
 	}
-	c.readsAllFields = c.target.ReadsAllHeaders || hasCMSD && c.header.CMSDDynamic == "" ||
-		c.needsTiming || c.blockCount < sampledBlockInterval || c.blockCount%sampledBlockInterval == 0
-	c.blockCount++
+	c.readsAllFields = c.target.ReadsAllHeaders || hasCMSD && c.header.CMSDDynamic == "" || c.needsTiming || hasTimingPrefix(fragment)
 	isWhole := frame.Flags.Has(http2.FlagHeadersEndHeaders) && len(fragment) > 1
-	if isWhole && fragment[0] == indexedStatusOK && !c.readsAllFields && !c.isCMSDIndexed && !changesTable(fragment) {
-		c.header.Status = http.StatusOK
-		c.deliverHeader(frame.StreamID)
+	isLiteral := hasCMSD && bytes.Contains(fragment, literalCMSDName)
+	if isWhole && fragment[0] == indexedStatusOK && !c.readsAllFields && !c.isCMSDIndexed && hasCMSD == isLiteral {
+		if !changesTable(fragment) || c.deferBlock(fragment) {
+			c.header.Status = http.StatusOK
+			c.deliverHeader(frame.StreamID)
+		}
+		return
+	}
+	if !c.decodeDeferredBlocks() {
 		return
 	}
 	c.decoder.SetEmitEnabled(true)
 	c.decodeHeaderFragment(frame, fragment)
-	isLiteral := hasCMSD && bytes.Contains(fragment, literalCMSDName)
 	c.isCMSDIndexed = c.isCMSDIndexed || c.header.CMSDDynamic != "" && !isLiteral
+}
+
+func hasTimingPrefix(block []byte) bool {
+	return slices.ContainsFunc(timingPrefixes, func(prefix []byte) bool { return bytes.Contains(block, prefix) })
+}
+
+// encodePrefix returns the bytes that start the Huffman code of every text that starts with prefix.
+func encodePrefix(prefix string) []byte {
+	return hpack.AppendHuffmanString(nil, prefix)[:hpack.HuffmanEncodeLength(prefix)-1]
+}
+
+func (c *http2Conn) deferBlock(block []byte) (isValid bool) {
+	if c.deferredBlocks == nil {
+		c.deferredBlocks = make([]byte, 0, maxDeferredSize)
+	}
+	isValid = len(c.deferredBlocks)+len(block) <= maxDeferredSize || c.decodeDeferredBlocks()
+	c.deferredBlocks = append(c.deferredBlocks, block...)
+	return isValid
+}
+
+func (c *http2Conn) decodeDeferredBlocks() (isValid bool) {
+	c.decoder.SetEmitEnabled(false)
+	_, err := c.decoder.Write(c.deferredBlocks)
+	if c.deferredBlocks, err = c.deferredBlocks[:0], cmp.Or(err, c.decoder.Close()); err != nil {
+		c.fail(fmt.Errorf("decode the headers of earlier streams: %w", err))
+	}
+	return err == nil
 }
 
 func (c *http2Conn) decodeHeaderFragment(frame http2.FrameHeader, fragment []byte) {

@@ -2,6 +2,7 @@ package httpclient
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -46,11 +47,13 @@ func TestSkippedHeaderBlocksLoseNoFieldAndNoTableEntry(t *testing.T) {
 		require.Equal(t, Header{Status: 200}, exchange("200", "date", "today"))
 		require.Equal(t, Header{Status: 200}, exchange("200", "retry-after", "1"))
 		require.Equal(t, Header{Status: 503, RetryAfter: "1"}, exchange("503", "retry-after", "1"))
+		for second := range 2 * maxDeferredSize / 10 {
+			require.Equal(t, Header{Status: 200}, exchange("200", "date", fmt.Sprint("second ", second)))
+		}
+		require.Equal(t, Header{Status: 200}, exchange("200", "retry-after", "2"))
+		require.Equal(t, Header{Status: 503, RetryAfter: "2"}, exchange("503", "retry-after", "2"))
 		for _, value := range []string{`"edge-1";mb=700`, `"edge-1";mb=700`, `"edge-1";mb=7000`, `"a";mb=700`} {
 			require.Equal(t, Header{Status: 200, CMSDDynamic: value}, exchange("200", cmsdName, value))
-		}
-		for range sampledBlockInterval {
-			exchange("200", serverTimingName, "upstream;dur=175")
 		}
 		require.Equal(t, Header{Status: 200, ServerTiming: "upstream;dur=170"}, exchange("200", serverTimingName, "upstream;dur=170"))
 	}

@@ -79,8 +79,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		}
 		threadCount += config.WorkerCount
 	}
-	// A busy loop does not yield, and must not delay the process's encoders.
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), threadCount+2))
+	// A loop keeps its Go processor even while it waits, so the process's encoders need one for each core besides.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), threadCount+max(2, runtime.NumCPU())))
 	reserveHugePages(EstimateHeapSize(config.Scenario, config.Shard))
 	stopRewinds := startRewinds(ctx, &config)
 	workers, err := createWorkers(&config)

@@ -14,10 +14,14 @@ import (
 	"vaselka/internal/lab/load/httpclient"
 	"vaselka/internal/lab/load/viewer"
 	"vaselka/internal/lab/network/shaper"
+	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/prefetch"
 	"vaselka/player"
 )
+
+// maxInputWait is the time for which a viewer's input may wait for its turn in the loop.
+const maxInputWait = media.PartTarget
 
 // session connects a viewer to its transport.
 type session struct {
@@ -123,17 +127,26 @@ func (s *session) recordSwipe(ended report.ViewerResult) {
 	}
 }
 
-// wake reads first if the loop has a long backlog, which the player would take for silence. In an ordinary burst, that
-// would only delay the other timers.
+// wake never runs the model past input that has already arrived, which the player would take for silence. It leaves the
+// viewer to that read's turn, because a second visit would prolong the burst. After maxInputWait the timer reads, so the
+// timer delay shows a loop that cannot keep that bound.
 func (s *session) wake() {
-	if s.worker.selectSession(nil); s.actionTime > s.worker.now {
-		// Only a write is due, which needs none of the viewer's state.
-		s.lookahead.flush()
-		s.wakeTimer.Set(s.actionTime)
+	w := s.worker
+	w.selectSession(nil)
+	hasInput := false
+	if s.actionTime <= w.now && s.runsAhead {
+		var inputStart time.Time
+		if inputStart, hasInput = s.transport.findQueuedInput(); hasInput {
+			s.actionTime = inputStart.Sub(w.config.StartTime) + maxInputWait
+		}
+	}
+	if s.actionTime > w.now {
+		// At most a write is due, which needs none of the viewer's state.
+		s.lookahead.flushIfDue(w.now)
+		s.wakeTimer.Set(min(s.actionTime, s.lookahead.nextFlushTime()))
 		return
 	}
-	s.worker.selectSession(s)
-	if s.runsAhead && s.worker.hasBacklog {
+	if w.selectSession(s); hasInput {
 		s.transport.handleQueuedInput()
 	}
 	s.catchUp()
@@ -159,6 +172,7 @@ func (s *session) prefetch() {
 	prefetch.LoadValue(s)
 	prefetch.LoadSlice(s.transport.downloads)
 	prefetch.LoadSlice(s.transport.connections)
+	prefetch.LoadValue(s.transport.channel)
 	s.scheduler.Prefetch()
 	s.Prefetch()
 	for _, d := range s.transport.downloads {

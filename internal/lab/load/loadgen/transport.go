@@ -121,6 +121,16 @@ func (t *transport) handleQueuedInput() {
 	}
 }
 
+// findQueuedInput returns the time since which the input of one of the connections has been waiting for its turn.
+func (t *transport) findQueuedInput() (start time.Time, isQueued bool) {
+	for _, c := range t.connections {
+		if c.conn != nil && !isQueued {
+			start, isQueued = c.conn.FindQueuedInput()
+		}
+	}
+	return start, isQueued
+}
+
 func (c *connection) dial() {
 	t := c.transport
 	t.network.traffic.ConnectionCount++

@@ -6,7 +6,6 @@ import (
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/load/viewer"
 	"vaselka/internal/lab/network/shaper"
-	"vaselka/internal/media"
 	"vaselka/internal/transport/eventloop"
 )
 
@@ -32,8 +31,6 @@ type worker struct {
 	// selected is the session that was used last, and has yet to be suspended.
 	selected *session
 	result   *Result
-	// hasBacklog reports that input has been waiting for as long as a part lasts.
-	hasBacklog bool
 	// runsProbes marks the worker that has only probes.
 	runsProbes bool
 
@@ -76,7 +73,6 @@ func (w *worker) RunUntil(now time.Time) {
 	if delay >= overloadDelay {
 		w.network.overloadEnd = now.Add(overloadDuration)
 	}
-	w.hasBacklog = w.network.loop.Delay() >= media.PartTarget
 	for dueTime := w.scheduler.NextTime(); dueTime <= w.now; dueTime = w.scheduler.NextTime() {
 		w.result.TimerDelays.add(dueTime, w.now, delayResolution)
 		w.scheduler.RunUntil(dueTime)
