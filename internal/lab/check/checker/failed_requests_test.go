@@ -12,18 +12,21 @@ import (
 
 func TestListedPartThatKeepsFailing(t *testing.T) {
 	drain := history.Limits{PartInterval: 400 * millisecond, IsLossless: true}
+	zone := history.Limits{PartInterval: 1500 * millisecond, IsLossless: true}
 	for name, test := range map[string]struct {
 		status        int
 		duration      time.Duration
 		fault         *history.Fault
 		expectedCount int
 	}{
-		"503":            {http.StatusServiceUnavailable, maxFailureDuration, nil, 1},
-		"500":            {http.StatusInternalServerError, maxFailureDuration, nil, 1},
-		"truncated":      {0, maxFailureDuration, nil, 1},
-		"during a drain": {http.StatusServiceUnavailable, maxFailureDuration, &history.Fault{Limits: drain}, 1},
-		"briefly":        {http.StatusServiceUnavailable, maxFailureDuration / 2, nil, 0},
-		"in an outage":   {http.StatusServiceUnavailable, maxFailureDuration, &history.Fault{}, 0},
+		"503":              {http.StatusServiceUnavailable, maxFailureDuration, nil, 1},
+		"500":              {http.StatusInternalServerError, maxFailureDuration, nil, 1},
+		"truncated":        {0, maxFailureDuration, nil, 1},
+		"during a drain":   {http.StatusServiceUnavailable, maxFailureDuration, &history.Fault{Limits: drain}, 1},
+		"in a paused zone": {0, maxFailureDuration, &history.Fault{Limits: zone, UnreachableServers: []string{"edge:80"}}, 0},
+		"in another zone":  {0, maxFailureDuration, &history.Fault{Limits: zone, UnreachableServers: []string{"other:80"}}, 1},
+		"briefly":          {http.StatusServiceUnavailable, maxFailureDuration / 2, nil, 0},
+		"in an outage":     {http.StatusServiceUnavailable, maxFailureDuration, &history.Fault{}, 0},
 	} {
 		f, start := newFixture(80), getPartTime(13)
 		response := f.addResponse(formatPartName("240p", 12), start.Add(test.duration))

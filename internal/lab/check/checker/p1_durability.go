@@ -102,8 +102,9 @@ func (c *checker) isPersistentFailure(e *exchange) bool {
 	start := e.EndTime.Add(-maxFailureDuration)
 	return e.Status != http.StatusOK && e.FailingSince != 0 && e.FailingSince <= start &&
 		!slices.ContainsFunc(c.faults.causes, func(fault *faultEntry) bool {
-			// A drain, or the loss of one origin, must not interrupt any edge.
-			isCovered := fault.Limits.IsLossless && fault.Limits.PartInterval > 0 && fault.Limits.PartInterval < minRecoveryTime
+			// A drain, or the loss of one origin, must not interrupt any edge. A zone's fault must not interrupt those of other zones.
+			isCovered := fault.Limits.IsLossless && fault.Limits.PartInterval > 0 && fault.Limits.PartInterval < minRecoveryTime &&
+				!slices.Contains(fault.UnreachableServers, e.Server)
 			return !isCovered && fault.end > start.Add(-max(fault.Limits.Recovery, minRecoveryTime))
 		})
 }
