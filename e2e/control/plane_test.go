@@ -65,8 +65,9 @@ func TestChannelOperations(t *testing.T) {
 		for _, url := range urls {
 			harness.WaitUntil(t, "the end on "+url, func() bool {
 				if verb == "delete" {
-					statusCode, _ := harness.FetchURL(t, url)
-					return statusCode == http.StatusNotFound
+					statusCode, body := harness.FetchURL(t, url) // An edge that has received the end lists only a gap.
+					return statusCode == http.StatusNotFound ||
+						strings.Contains(body, "#EXT-X-GAP\n") && strings.Count(body, "#EXTINF") == 1 && !strings.Contains(body, "deal-7")
 				}
 				return harness.FetchMediaPlaylist(t, url).Endlist
 			})

@@ -3,6 +3,7 @@
 package delivery
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 
 	"vaselka/e2e/harness"
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/faults/chaos"
 	"vaselka/internal/lab/load/encoder"
@@ -66,6 +68,7 @@ var preloadHintPattern = regexp.MustCompile(`PRELOAD-HINT:TYPE=PART,URI="([^"]*/
 type farViewer struct {
 	channelURL string
 	rungs      []string
+	timeout    time.Duration
 
 	mutex                      sync.Mutex
 	requestCount, refusalCount int
@@ -75,7 +78,7 @@ type farViewer struct {
 }
 
 func (v *farViewer) fetch(path string) (response *http.Response, body string) {
-	response, err := (&http.Client{Timeout: harness.WaitTimeout}).Get(v.channelURL + path)
+	response, err := (&http.Client{Timeout: cmp.Or(v.timeout, harness.WaitTimeout)}).Get(v.channelURL + path)
 	if err != nil {
 		return &http.Response{}, ""
 	}
@@ -199,22 +202,22 @@ func TestRungThatDoesNotFitAFarLinkIsShedWhileOthersPlay(t *testing.T) {
 //ci:cores 4
 func TestFarEdgeDeliversEveryPartThatItLists(t *testing.T) {
 	if cluster := startFarEdges(t, scenario.NodeLink{RoundTrip: 150 * time.Millisecond, LossShare: 0.003, Mbps: 4}); cluster != nil {
-		assert.Empty(t, downloadListedParts(t, cluster))
+		assert.Empty(t, downloadListedParts(t, cluster, harness.WaitTimeout))
 	}
 }
 
+//ci:extended the parts need up to a minute
 //ci:cores 4
-func TestKnownIssueFarEdgeListsPartsThatItsLinkCannotCarry(t *testing.T) {
+func TestFarEdgeDeliversListedPartsThatNeedLongerThanTheirWindow(t *testing.T) {
 	if cluster := startFarEdges(t, scenario.NodeLink{RoundTrip: 150 * time.Millisecond, Mbps: 1}); cluster != nil {
-		failures := downloadListedParts(t, cluster)
-		harness.ExpectKnownIssue(t, "HANG-441", harness.DescribeViolation(len(failures) > 0, "listed parts were not delivered: %q", failures))
+		assert.Empty(t, downloadListedParts(t, cluster, fanout.MaxShedRetention))
 	}
 }
 
 // downloadListedParts requests each new part that edge-1 lists for 1080p, which it must shed, and describes the requests that fail.
-func downloadListedParts(t *testing.T, cluster *launcher.Cluster) (failures []string) {
+func downloadListedParts(t *testing.T, cluster *launcher.Cluster, timeout time.Duration) (failures []string) {
 	startFullChannels(t, cluster, "shop")
-	viewer := &farViewer{channelURL: formatChannelURL(cluster.FindNode("edge-1"), "shop")}
+	viewer := &farViewer{channelURL: formatChannelURL(cluster.FindNode("edge-1"), "shop"), timeout: timeout}
 	partPattern := regexp.MustCompile(`#EXT-X-PART:.*URI="([^"]*)"`)
 	isRequested, reasons := map[string]bool{}, map[string]bool{}
 	var downloads sync.WaitGroup
@@ -228,7 +231,7 @@ func downloadListedParts(t *testing.T, cluster *launcher.Cluster) (failures []st
 				downloads.Go(func() {
 					start := time.Now()
 					response, _ := viewer.fetch(part[1]) //nolint:bodyclose // fetch closes it.
-					if response.StatusCode != http.StatusOK {
+					if t.Logf("%s: status %d after %v", part[1], response.StatusCode, time.Since(start)); response.StatusCode != http.StatusOK {
 						viewer.mutex.Lock()
 						defer viewer.mutex.Unlock()
 						failures = append(failures, fmt.Sprintf("%s: status %d after %v", part[1], response.StatusCode, time.Since(start)))

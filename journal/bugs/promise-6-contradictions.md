@@ -16,7 +16,7 @@
 | CON-6 | Unmarked loss | The transcoder marks its losses (MEDIA-4). Open: MEDIA-20 for audio, and MEDIA-6 for held pictures. |
 | CON-7 | Staleness and timeouts behind a cache | [Fixed](promise-6-stale-playlist-behind-a-cache.md) |
 | CON-8 | A late part that expires early | Stores now keep it for its window, and the exception is gone. Open: LOSS-11, on a full disk. |
-| CON-9 | Deleting a channel | The API's 2 s for removing its media is intended. Open: STATE-25, the playlist answers 404 instead of ending. |
+| CON-9 | Deleting a channel | The API's 2 s for removing its media is intended. The playlist answered 404 instead of ending, which is [STATE-25](state-25-end-of-a-deleted-channel.md). |
 | CON-10, CON-11, CON-13 | Failover times without arbiters, and with a damaged disk | Open: PROMISE-3. The simulation's 18 s is its test's limit. |
 | CON-12 | Playing without etcd | "Never stops" was about a takeover's seals, and now says so. Open: HANG-9, reserved sequence numbers can run out after 33 minutes. |
 | CON-14 | Accuracy of dates | Open: MEDIA-14 |

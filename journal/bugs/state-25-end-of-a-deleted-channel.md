@@ -5,8 +5,7 @@
 **What happens.** The writer commits `EXT-X-ENDLIST`, and serves the channel for one more second. A viewer at the live edge gets that playlist and plays
 to the end. `TestViewerSeesTheEndOfADeletedChannel` shows this for the Go player; it needed no change.
 
-**Still open.** A viewer who is in an outage during that second gets 404, and its player reports that the channel does not exist. A stock player that is seconds
-behind cannot load the last parts.
+**Symptom.** A viewer who was in an outage during that second got 404, and its player reported that the channel does not exist. These options were rejected at first:
 
 | Option | Why it was not taken |
 |---|---|
@@ -18,6 +17,24 @@ behind cannot load the last parts.
 | An expiring etcd key from which edges render an ended playlist | A playlist needs a segment for its sequence numbers, and a gap segment needs its placeholder and init section, which are media. It gives a late viewer none of the last parts either. |
 | Players report an end after `no-such-channel` | A router also gives that answer during a restore, after which the show continues |
 
-No server can keep both promises for a viewer whose outage lasts from the deletion until 2 s after it: every answer that it can get must be 404.
+## Fix
 
-`TestKnownIssueDeletedChannelHasNoEndedPlaylist` shows it.
+The wrong guess was that the two promises conflict. The 2 s are promised for **media**, and a playlist can end without listing any.
+
+An edge that receives the end of a deleted channel keeps a window of two records for 17 s: a gap of 200 ms at the end's position, and an end after it. Once the channel is
+confirmed to be absent, its media playlists are rendered from that window. To a player, the earlier segments have left the playlist as usual. The gap's placeholder and its
+init section are served, the latter under a new name. No part, cue or earlier name is.
+
+| Case | Answer |
+|---|---|
+| The channel was private, by the catalog or by any barrier since | A valid token for that channel is needed. An edge without keys answers 404. |
+| It was suspended, or the edge never knew its rule | 404 |
+| The catalog has another channel of the name | 404 until that one broadcasts |
+| `index.m3u8` | 404, so no viewer joins |
+
+An ended playlist without any segment would be simpler, but hls.js reports an empty playlist as an error. That is from memory of its source, and was not run.
+
+**What remains, by design.** The last parts are taken down, also for a player that had not loaded them. An edge that had no viewer of the channel in the 4 s before the deletion, or was cut
+off during it, has no numbers to continue, and answers 404. That is true, and nothing but an etcd key or a writer for each deleted channel could do better.
+
+**Tests.** `internal/delivery/edge/deleted_channel_test.go`, and `TestViewerWhoIsInAnOutageDuringADeletionSeesTheEnd` with the Go player and ffmpeg.

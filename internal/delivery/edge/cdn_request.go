@@ -121,7 +121,10 @@ func (s *session) authorizeRequest(request *httpserver.Request, target frontend.
 		return requestGrant{channelID: shared.prefix.ChannelID, tokenExpiry: now.Add(time.Minute), isShared: true}, nil
 	}
 	if refusal := s.authorize(target.Token, target.Channel, entry, now); refusal != nil {
-		return requestGrant{}, refusal
+		if target.IsReplay || !s.shard.edge.wasPublic(target.Channel, entry) {
+			return requestGrant{}, refusal
+		}
+		s.grant = grant{expiry: now}
 	}
 	if shared != nil {
 		return requestGrant{channelID: shared.prefix.ChannelID, isShared: true}, nil

@@ -30,6 +30,8 @@ type channel struct {
 	// rungRequests waits for runSubscription. A request that finds it full is repeated at the channel's next update.
 	rungRequests chan rungRequest
 	closed       chan struct{}
+	// access belongs to the calls of trackDeletion.
+	access knownAccess
 }
 
 // rungRequest holds the arguments of fanout.View.RequestRungs, or without isLeased those of FetchPayload.
@@ -52,10 +54,13 @@ func newChannel(name string, config *Config) *channel {
 
 // runSubscription makes all calls to the fan-out node. They take its lock, for which a worker must not wait: on a busy
 // machine, its holder may be descheduled.
-func (c *channel) runSubscription(watcher Watcher) {
+func (c *channel) runSubscription(watcher Watcher, deleted *deletedChannelTable) {
 	// An unsent playlist keeps the channel alive, and must not keep its window.
 	defer func() { c.snapshot.Store(newSnapshot(c, fanout.View{}, c.snapshot.Load())) }()
-	defer watcher.Watch(c.name, c.update)()
+	defer watcher.Watch(c.name, func(view fanout.View) {
+		c.trackDeletion(view, deleted)
+		c.update(view)
+	})()
 	for {
 		select {
 		case <-c.closed:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,6 +51,8 @@ func TestListedPartOfAShedRungIsHeldUntilItArrives(t *testing.T) {
 		f.update(func(view *fanout.View) { view.Window, view.ShedRungs = f.evictPayload(1), media.AllRungs&^1 })
 		stream := f.get(mediaPath + "100.1.m4s")
 		f.advanceConfirmed(2 * mediaHold)
+		f.advance(time.Second) // The link's queue delays some barriers.
+		f.advanceConfirmed(media.Retention)
 		f.setWindow(f.log.Records)
 		f.requireBody(stream, http.StatusOK, formatParts("100.1"))
 	})

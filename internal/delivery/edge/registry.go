@@ -17,7 +17,8 @@ const (
 
 // channelRegistry holds one subscription for each channel that some shard uses.
 type channelRegistry struct {
-	config *Config
+	config  *Config
+	deleted deletedChannelTable
 
 	mutex    sync.Mutex
 	channels map[string]*channel
@@ -46,7 +47,7 @@ func (r *channelRegistry) attach(name string, list *waitList) bool {
 		if !isKnown {
 			r.unknown = append(r.unknown, created)
 		}
-		r.subscriptions.Go(func() { created.runSubscription(r.config.Watcher) })
+		r.subscriptions.Go(func() { created.runSubscription(r.config.Watcher, &r.deleted) })
 	}
 	list.channel.waitLists.Store(new(append(slices.Clip(*list.channel.waitLists.Load()), list)))
 	return true

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"vaselka/internal/delivery/edge/admission"
+	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
@@ -76,7 +77,9 @@ func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outc
 	case current.IsAbsent && w.list.shard.edge.mayBeRestored():
 		result = w.fail(awaitingRestoreResponse)
 	case (current.IsAbsent || isUnlisted) && current.isConfirmedAfter(w.arrival), access.AbsentAt.After(w.arrival):
-		result = w.fail(absentChannelResponse)
+		result = w.evaluateAbsentChannel(now)
+	case refusal == revokedResponse && w.list.shard.edge.wasPublic(w.list.channel.name, access.CatalogEntry):
+		result = outcomeHeld // The confirmation of the absence follows.
 	case refusal != nil:
 		result = w.fail(refusal)
 	case !access.allowsWindow(current.ChannelID) || w.list.shard.edge.mayHaveMissedRevocation(current, now):
@@ -102,8 +105,8 @@ func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outc
 		return outcomeCanceled
 	case !w.isExpired(now):
 		return outcomeHeld
-	case w.hasRequestedPayload && current.ShedRungs != 0 && current.isFresh(now) && now.Sub(w.arrival) < media.Retention:
-		w.deadline = now.Add(media.PartTarget) // The payload is queued on a link that works.
+	case w.hasRequestedPayload && current.ShedRungs != 0 && now.Sub(current.ConfirmedAt) < mediaHold && now.Sub(w.arrival) < fanout.MaxShedRetention:
+		w.deadline = now.Add(media.PartTarget) // The payload is queued on a link that works, but may delay some barriers.
 		return outcomeHeld
 	case current.IsSuspended:
 		return w.fail(suspendedResponse)

@@ -367,3 +367,56 @@ func TestEvictedPayloadIsFetchedAgainAfterAnotherRungOfItsRecordWasLate(t *testi
 	s.runFor(2 * time.Second)
 	require.Zero(t, state.window.FindRecord(position).MissingRungs())
 }
+
+func TestRecordStaysUntilItsShedRungHasCrossedANarrowLink(t *testing.T) {
+	s := startFarNodes(t, 1, 1, 1, 150*time.Millisecond)
+	edge := s.nodes["edge-000"]
+	state := edge.watchChannel()
+	s.runFor(2 * time.Second)
+	edge.watchUpperRung(2 * time.Second)
+	edge.laneSendDurations[selectLane(upperRung, true)] = 6 * time.Second
+	var listed []media.Position
+	for state.getShedRungs() == 0 {
+		listed = append(listed, state.window.Last().Position)
+		edge.watchUpperRung(media.PartTarget)
+	}
+	start := s.now
+	for ; len(listed) > 0; s.runFor(media.PartTarget) {
+		require.True(t, len(listed) == 1 || state.shedding.trialRung == 0, "a trial adds to the queue")
+		record := state.window.FindRecord(listed[0])
+		require.NotNil(t, record, "%v has expired %v after its rung was shed", listed[0], s.now-start)
+		if !record.MissingRungs().Contains(1) {
+			listed = listed[1:]
+		}
+	}
+	require.Greater(t, s.now-start, 2*media.Retention)
+
+	clear(edge.laneSendDurations[:])
+	s.runFor(MaxShedRetention)
+	require.Less(t, len(state.window), int((media.Retention+4*time.Second)/media.PartTarget))
+}
+
+func TestFarEdgeKeepsARelayWhoseLinkHasABacklog(t *testing.T) {
+	s := startFarNodes(t, 1, 2, 1, 150*time.Millisecond)
+	edge := s.nodes["edge-000"]
+	edge.watchChannel()
+	s.runFor(2 * time.Second)
+	edge.watchUpperRung(3 * time.Second)
+	relayName := edge.parentName()
+	edge.laneSendDurations[selectLane(upperRung, true)] = 6 * time.Second
+	edge.watchUpperRung(2 * time.Second)
+	s.nodes[relayName].barrierDelay = time.Hour
+	s.runFor(2 * maxCongestionDuration)
+	require.Equal(t, relayName, edge.parentName())
+	s.runFor(maxBacklogDuration)
+	require.NotEqual(t, relayName, edge.parentName())
+}
+
+func TestTrialDoesNotPassWhileNothingIsPushed(t *testing.T) {
+	s := startFarNodes(t, 1, 1, 1, 150*time.Millisecond)
+	state := s.nodes["edge-000"].watchChannel()
+	s.runFor(3 * time.Second)
+	state.shedding = shedding{rungs: media.AllRungs &^ lowestRung, trialRung: upperRung, nextStepAt: s.now + trialDuration}
+	state.updateShedding(s.now + 2*trialDuration)
+	require.True(t, state.getShedRungs().Contains(1))
+}

@@ -1,11 +1,15 @@
 package fanout
 
 import (
+	"slices"
 	"time"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 )
+
+// MaxShedRetention is the time after its listing for which a record stays while a far link still carries a shed rung of it.
+const MaxShedRetention = 2 * time.Minute
 
 var retentionTicks = media.DurationToTicks(media.Retention)
 
@@ -69,8 +73,22 @@ func (t *tree) recordListing(now time.Duration, state *channel) {
 		state.listings = append(state.listings, listing{now, last.Position})
 	}
 	for len(state.listings) > 1 && now-state.listings[1].at >= media.Retention+media.MaxListingDelay {
+		if state.hasQueuedShedPayload(state.listings[1].position) {
+			state.retainedUntil = now + media.MaxListingDelay // An edge's workers read the payload from a later view.
+		}
+		if now < state.retainedUntil && now-state.listings[1].at < MaxShedRetention {
+			return
+		}
 		state.listings = state.listings[1:]
 	}
+}
+
+// hasQueuedShedPayload reports whether the parent is still sending a listed part of a shed rung in a record before end.
+func (c *channel) hasQueuedShedPayload(end media.Position) bool {
+	shedRungs := c.getShedRungs()
+	return shedRungs != 0 && slices.ContainsFunc(c.fetches, func(pending fetch) bool {
+		return pending.isSent && pending.rungs&shedRungs != 0 && pending.position.IsBefore(end) && !c.shedding.isUnlisted(pending.payloadID)
+	})
 }
 
 // lastExpired returns the newest position that elapsed time does not require the window to keep.

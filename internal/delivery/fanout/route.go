@@ -20,6 +20,9 @@ const (
 	maxRoundTrip = 500 * time.Millisecond
 	// maxCongestionDuration leaves a child the time to shed rungs.
 	maxCongestionDuration = 3 * time.Second
+	// A far link has a backlog while a pushed or shed payload is backlogRecordCount records behind. That excuses late barriers for maxBacklogDuration.
+	backlogRecordCount = 5
+	maxBacklogDuration = 10 * time.Second
 	// queueDelayFactor is the number of queues in which a barrier waits.
 	queueDelayFactor = 10
 )
@@ -117,8 +120,22 @@ func (c *channel) updateRoundTrip() {
 
 // isCongested reports that a far parent still pushes records, although its barriers have lately been late. Other far parents share
 // the bottleneck, and a second link would start by filling its queue.
-func (r *route) isCongested(now time.Duration) bool {
-	return r.parent.hasLanes && now-r.lastPushAt < staleAfter+r.roundTrip && now-r.outageStart() < maxCongestionDuration
+func (c *channel) isCongested(now time.Duration) bool {
+	r := &c.route
+	return c.isBacklogged(now) || r.parent.hasLanes && now-r.lastPushAt < staleAfter+r.roundTrip && now-r.outageStart() < maxCongestionDuration
+}
+
+// isBacklogged reports that the queue of a far link explains why pushes and barriers are late. A former parent would keep sending
+// that queue, and the next one would send the same payloads again.
+func (c *channel) isBacklogged(now time.Duration) bool {
+	r := &c.route
+	if !r.parent.hasLanes || now-r.lastPushAt >= linkOptions.SilenceTimeout || now-r.outageStart() >= maxBacklogDuration || len(c.window) <= backlogRecordCount {
+		return false
+	}
+	end := c.window[len(c.window)-backlogRecordCount].Position
+	return slices.ContainsFunc(c.fetches, func(pending fetch) bool {
+		return pending.isSent && pending.position.IsBefore(end) && (pending.promisedAt != 0 || pending.rungs&c.shedding.rungs != 0)
+	})
 }
 
 // isSlowerThan reports that the parent has not passed the barrier that another node has. If it has, the delay is this node's or the
@@ -157,7 +174,7 @@ func (t *tree) advanceRoute(now time.Duration, state *channel) []topology.Node {
 			t.setTimer(state, adoptionAt)
 			return t.selectOutageProbes(now, state)
 		}
-		if route.isCongested(now) {
+		if state.isCongested(now) {
 			return t.selectOutageProbes(now, state)
 		}
 		t.adoptReplacement(now, state)
@@ -198,7 +215,7 @@ func (t *tree) handlePassedBarrier(state *channel, passed passedProbe) {
 		isAdopted = isAdopted || isRelay && route.needsAnotherRelay() ||
 			passed.sender.node.Name == route.firstRelay && (passed.isCrossing || route.isInOtherRegion)
 	case routeSuspect:
-		isAdopted = isAdopted || !route.parent.isRelay() && route.isSlowerThan(&passed)
+		isAdopted = isAdopted || !route.parent.isRelay() && route.isSlowerThan(&passed) && (!isRelay || !state.isBacklogged(passed.passedAt))
 		route.replacement = &passed
 		t.setTimer(state, passed.passedAt+forwardingInterval)
 	case routeReplacing:

@@ -62,7 +62,10 @@ func (c *channel) updateShedding(now time.Duration) {
 	switch failedRungs := media.AllRungs << firstLateRung; {
 	case failedRungs&^(s.rungs&^s.trialRung) != 0:
 		s.shed(now, firstLateRung, last.Position)
+	case s.trialRung != 0 && now-c.route.lastPushAt > maxPayloadLag/2:
+		s.nextStepAt = now + trialDuration // No payload is late in an outage of the whole link.
 	case s.rungs == 0 || now < s.nextStepAt:
+	case s.trialRung == 0 && c.hasQueuedShedPayload(last.Position):
 	case s.trialRung == 0:
 		s.trialRung, s.nextStepAt = s.rungs&-s.rungs, now+trialDuration
 	case c.hasTrialBacklog(now):

@@ -59,11 +59,13 @@ type tree struct {
 
 // channel is a node's state for one channel.
 type channel struct {
-	name     string
-	window   Window
-	listed   listedSuffix
-	listings listingHistory
-	isAbsent bool
+	name   string
+	window Window
+	listed listedSuffix
+	// retainedUntil postpones the expiry of records; see MaxShedRetention.
+	retainedUntil time.Duration
+	listings      listingHistory
+	isAbsent      bool
 	// isSuspended is from the newest barrier that the writer answered.
 	isSuspended bool
 	audience    audience

@@ -1,0 +1,96 @@
+package edge
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
+)
+
+// deleteChannel ends the broadcast, and removes the channel from the catalog and then from the tree.
+func (f *fixture) deleteChannel(entry *CatalogEntry) {
+	f.confirm()
+	*entry = CatalogEntry{AbsentAt: time.Now()}
+	f.setValidInitSection(f.log.Records[35])
+	f.log.AppendEnd().Cues = []media.Cue{{ID: "secret-deal", StartDate: time.Now()}}
+	f.update(func(view *fanout.View) { view.Window, view.IsDeleted = f.log.Records, true })
+	f.advance(time.Second)
+	f.update(func(view *fanout.View) { *view = fanout.View{IsAbsent: true} })
+}
+
+func (f *fixture) getConfirmed(target string) *fakeStream {
+	stream := f.get(target)
+	f.confirm()
+	return stream
+}
+
+func (f *fixture) requireFinalPlaylist(stream *fakeStream) *hls.MediaPlaylist {
+	f.Helper()
+	playlist := f.requirePlaylist(stream, "108.0")
+	require.True(f, playlist.IsEnded)
+	require.Len(f, playlist.Segments, 1)
+	require.True(f, playlist.Segments[0].IsGap)
+	require.NotContains(f, stream.body(), "secret-deal")
+	return playlist
+}
+
+func TestPlaylistOfADeletedChannelEndsWithoutItsMedia(t *testing.T) {
+	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, _ string) {
+		oldInitName := f.requirePlaylist(f.getConfirmed(playlistPath), "107.1").Segments[0].MapURI
+		f.deleteChannel(entry)
+		f.requireFinalPlaylist(f.getConfirmed(playlistPath + "?_HLS_msn=107&_HLS_part=2"))
+		f.advance(finalPlaylistDuration - 2*time.Second)
+		require.Empty(f, f.edge.channels.list(), "the subscription has ended")
+		f.session = f.openSession()
+		segment := f.requireFinalPlaylist(f.getConfirmed(playlistPath)).Segments[0]
+		for _, name := range []string{segment.MapURI, segment.URI, segment.Parts[0].URI} {
+			f.requireMedia(f.getConfirmed("/live/shoes/"+name), name)
+		}
+		for _, path := range []string{listedPartPath, mediaPath + "106.m4s", mediaPath + "gap-107.m4s", "/live/shoes/" + oldInitName,
+			"/live/shoes/index.m3u8", playlistPath + "?stream=7"} {
+			f.requireResponse(f.getConfirmed(path), absentChannelResponse)
+		}
+		f.advance(2 * time.Second)
+		require.Equal(f, http.StatusForbidden, f.getConfirmed(playlistPath).response().Status(), "as for any unknown name")
+	})
+}
+
+func TestFinalPlaylistOfAPrivateChannelNeedsItsToken(t *testing.T) {
+	for name, makePrivate := range map[string]func(*fixture, *CatalogEntry){
+		"in the catalog": func(_ *fixture, entry *CatalogEntry) { entry.IsPublic = false },
+		"in a barrier": func(f *fixture, _ *CatalogEntry) {
+			f.update(func(view *fanout.View) { view.RequiresToken = true })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCatalog(t, func(f *fixture, entry *CatalogEntry, prefix string) {
+				makePrivate(f, entry)
+				f.deleteChannel(entry)
+				f.advance(deletionGracePeriod)
+				require.Equal(f, http.StatusForbidden, f.getConfirmed(playlistPath).response().Status())
+				f.requireFinalPlaylist(f.getConfirmed(prefix + playlistPath))
+				f.edge.tokenKeys, f.session = nil, f.openSession() // Without keys, only the recorded rule refuses the request.
+				f.requireResponse(f.getConfirmed(playlistPath), absentChannelResponse)
+			})
+		})
+	}
+}
+
+func TestSuccessorOrSuspensionHasNoFinalPlaylist(t *testing.T) {
+	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, _ string) {
+		f.deleteChannel(entry)
+		*entry = CatalogEntry{Exists: true, IsPublic: true, ID: 2}
+		f.requireResponse(f.getConfirmed(playlistPath), absentChannelResponse)
+	})
+	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, prefix string) {
+		entry.IsTakenDown = true
+		f.deleteChannel(entry)
+		f.advance(deletionGracePeriod)
+		f.requireResponse(f.getConfirmed(prefix+playlistPath), absentChannelResponse)
+	})
+}
