@@ -80,8 +80,8 @@ once the connection was set up. Every listed frame was decoded, and its date com
 | RTMP to an origin | 38,133 | 0 | 0.17 s |
 | SRT, transcoded | 32,754 | 60 | 1.06 s |
 
-Those 60 frames looked older than their pictures, on three hosts in the same two seconds. The picture generator had probably
-stalled, which was not proven. With all 12 transcoded hosts at once the busy machine made every host up to 80 s late, so those rows
+Those 60 frames looked older than their pictures, on three hosts in the same two seconds. The picture generator had
+stalled, as [a later experiment](#the-errors-of-1-s-over-srt) shows. With all 12 transcoded hosts at once the busy machine made every host up to 80 s late, so those rows
 ran four at a time. In the overloaded runs the largest errors were 0.40 s over RTMP and 0.52 s over SRT.
 
 ## What went wrong
@@ -151,3 +151,18 @@ keyframe waited for up to 1 s. The packager's deadline now includes that wait, w
 **A paused node took its own pause for its host's silence.** `rtmp-backlog.yaml` recovered from a pause of 36 s in 3.7 s, where the target is 3. The socket's deadline of 30 s had
 expired in the pause. The read failed although data was waiting, and the write of the refusal failed too. The encoder was told nothing, and went on sending for the 2 s in which the node
 lingers. A read now outlasts a pause of the node, and a write has its own deadline.
+
+## The errors of 1 s over SRT
+
+The pictures of that experiment showed the wall clock at which they were drawn, while their timestamps counted frames. A generator that stalls and then catches up draws
+pictures later than their timestamps say. The suspicion made a prediction: a stall of 1.06 s puts (1.06 - 0.5) x 30, or about 17, frames per host over the limit, all too old.
+
+The experiment was repeated with a recorded stream, whose pictures show their index and are sent on a fixed schedule, through libsrt and a transcoder. The traces were drawn as before.
+
+| Host | Frames listed | With a date over 0.5 s wrong | Errors |
+|---|--:|--:|--:|
+| 11 traces of 90 s | 22,485 | 0 | -0.07 to -0.01 s |
+| A fast uplink, and a generator that stalls once for 1.06 s | 2,700 | 19 | down to -1.11 s |
+
+The first run had 20 for each of its three hosts. So the fault was the generator's, and the product did what it should: it believed the timestamps, and the error made the video look older.
+One trace's sender gave its connection up after 77 s.
