@@ -249,3 +249,17 @@ occur. Chromium throttles the pages' links. OBS 29 has its default settings and 
 | Median and highest latency on 20 Mbit/s | 2.00 to 2.06 s; 2.09 s | 1.80 to 1.89 s; 1.91 s |
 | Highest latency in a page's first 15 s, before the faults | 3.0 s | 2.7 s |
 | A picture's date minus the clock in it | -21 to -6 ms | -259 to -251 ms, because ffmpeg needs less than the assumed 300 ms |
+
+## A process that waits for a core does not hang
+
+With 12 busy loops on its core, ffmpeg needs over 2 s to start. The timeout then replaced it with a process that needed the same start, and after three of those the stream was passed through.
+
+| Option | Assessment |
+|---|---|
+| A longer timeout | It delays the replacement of every process that really hangs. |
+| Subtract the run-queue delay of `schedstat` | It needs a sample before every read. |
+| **Look at the process only once its timeout has passed** | Chosen. It hangs if no thread is runnable, or once it has used another 2 s of CPU time. The limit of 8 s on a frame's wait still ends a decoder that is too slow. |
+
+The tests that feed the transcoder in step with its output now also lengthen the waits of the shedder and the governor, so no wall clock decides their result.
+
+`TestIngestRole` has real hosts, and needs five seconds in real time from each. With its four hosts at once it passed three times with 14 busy loops on two cores, and failed with 30. With one at a time it passes with 30.

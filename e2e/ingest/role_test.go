@@ -38,18 +38,19 @@ func TestIngestRole(t *testing.T) {
 	}
 }
 
-// startTranscodedHosts publishes to ingest-1 over each protocol.
-func startTranscodedHosts(t *testing.T, cluster *launcher.Cluster) (channels []*harness.RecordedChannel) {
-	const hevcOptions = " -c:v libx265 -x265-params log-level=0:pools=1"
-	for protocol, options := range map[string]string{
-		"rtmp": " -x264-params open-gop=1:keyint=45", "rtmps": " -bf 0 -x264-params intra-refresh=1:keyint=45", "srt": hevcOptions, "mp4": hevcOptions,
-	} {
-		current := harness.RecordChannel(t, cluster, protocol, "144p")
-		current.UpdateSettings(t, admin.SettingsPatch{Ladder: &smallLadder, SourceDelaySeconds: new(1.5)})
-		harness.StartFFmpeg(t, harness.PhoneArguments+options+current.FormatOutput(protocol, "ingest-1"))
-		channels = append(channels, current)
-	}
-	return channels
+const hevcOptions = " -c:v libx265 -x265-params log-level=0:pools=1"
+
+// transcodedHostOptions holds, for each protocol, options that only a transcoder accepts.
+var transcodedHostOptions = map[string]string{
+	"rtmp": " -x264-params open-gop=1:keyint=45", "rtmps": " -bf 0 -x264-params intra-refresh=1:keyint=45", "srt": hevcOptions, "mp4": hevcOptions,
+}
+
+// startTranscodedHost publishes to ingest-1 until the test ends.
+func startTranscodedHost(t *testing.T, cluster *launcher.Cluster, protocol string) *harness.RecordedChannel {
+	current := harness.RecordChannel(t, cluster, protocol, "144p")
+	current.UpdateSettings(t, admin.SettingsPatch{Ladder: &smallLadder, SourceDelaySeconds: new(1.5)})
+	harness.StartFFmpeg(t, harness.PhoneArguments+transcodedHostOptions[protocol]+current.FormatOutput(protocol, "ingest-1"))
+	return current
 }
 
 // losslessPartCount is five seconds of parts.
@@ -57,7 +58,7 @@ const losslessPartCount = 25
 
 // waitForLosslessParts returns the index from which losslessPartCount parts have no loss, and a keyframe only at the start of each
 // segment. Every loss before them must be marked: a busy machine skips the video that accumulates while it starts ffmpeg, and again
-// when it starts another with a lower effort.
+// when it starts another with a lower effort, whose first keyframe may lie within a segment.
 func waitForLosslessParts(t *testing.T, current *harness.RecordedChannel) (firstIndex int) {
 	var parts []harness.RecordedPart
 	harness.WaitUntil(t, "five seconds of "+current.ChannelName+" without a marked loss", func() bool {
@@ -70,6 +71,9 @@ func waitForLosslessParts(t *testing.T, current *harness.RecordedChannel) (first
 				firstIndex = index
 			default:
 				require.NoError(t, harness.FindLoss(parts[max(index-1, firstIndex):index+1]), current.ChannelName)
+				if parts[index].IsIndependent && parts[index].Position.Part > 0 {
+					firstIndex = index + 1
+				}
 			}
 		}
 		return len(parts) >= firstIndex+losslessPartCount
@@ -84,36 +88,42 @@ func waitForLosslessParts(t *testing.T, current *harness.RecordedChannel) (first
 //ci:extended the transcoders must encode the backlog of their start within 1.4 s
 func TestStartOfTranscodedHostsLosesNothing(t *testing.T) {
 	t.Parallel()
-	for _, current := range startTranscodedHosts(t, harness.StartCluster(t, harness.ConfigureIngestNodes(nil))) {
+	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes(nil))
+	var channels []*harness.RecordedChannel
+	for protocol := range transcodedHostOptions {
+		channels = append(channels, startTranscodedHost(t, cluster, protocol))
+	}
+	for _, current := range channels {
 		require.Zero(t, waitForLosslessParts(t, current), "the parts of %s before its last loss", current.ChannelName)
 	}
 }
 
+// testTranscoding runs one host at a time, so that a small share of a core keeps up with real time.
 func testTranscoding(t *testing.T, cluster *launcher.Cluster) {
-	channels := startTranscodedHosts(t, cluster)
-	// The decoding below competes with the transcoders for CPU time, so it follows all checks for a loss.
-	for _, current := range channels {
-		waitForLosslessParts(t, current)
+	for protocol := range transcodedHostOptions {
+		t.Run(protocol, func(t *testing.T) { checkTranscodedHost(t, cluster, startTranscodedHost(t, cluster, protocol)) })
 	}
-	for _, current := range channels {
-		_, multivariant := harness.FetchURL(t, current.PlaybackURL+"index.m3u8")
-		assert.Regexp(t, `(?s)RESOLUTION=72x128.*RESOLUTION=144x256[^#]*$`, multivariant)
-		current.CheckDecoding(t, "72p", "1/30", true)
+}
 
-		_, body := harness.FetchURL(t, current.PlaybackURL+"144p.m3u8")
-		playlist, err := hls.ParseMediaPlaylist([]byte(body))
-		require.NoError(t, err)
-		// The setting applies to decode times, and a complete group of B-frames is presented two frames after its last one.
-		assert.Greater(t, playlist.SourceDelay, 1500*time.Millisecond-2*time.Second/30, "the setting plus the transcoder's delay")
-		assert.False(t, playlist.IsSourceDelayMeasured)
-		_, input := current.FetchHealth(t)
-		assert.True(t, input.IsTranscoded)
+func checkTranscodedHost(t *testing.T, cluster *launcher.Cluster, current *harness.RecordedChannel) {
+	waitForLosslessParts(t, current)
+	_, multivariant := harness.FetchURL(t, current.PlaybackURL+"index.m3u8")
+	assert.Regexp(t, `(?s)RESOLUTION=72x128.*RESOLUTION=144x256[^#]*$`, multivariant)
+	current.CheckDecoding(t, "72p", "1/30", true)
 
-		_, body = harness.FetchURL(t, fmt.Sprintf("%s/live/%s/thumbnail.jpg", cluster.PlaybackURL, current.ChannelName))
-		thumbnail, err := jpeg.Decode(strings.NewReader(body))
-		require.NoError(t, err, "%.100q", body)
-		assert.Equal(t, 256, thumbnail.Bounds().Dy())
-	}
+	_, body := harness.FetchURL(t, current.PlaybackURL+"144p.m3u8")
+	playlist, err := hls.ParseMediaPlaylist([]byte(body))
+	require.NoError(t, err)
+	// The setting applies to decode times, and a complete group of B-frames is presented two frames after its last one.
+	assert.Greater(t, playlist.SourceDelay, 1500*time.Millisecond-2*time.Second/30, "the setting plus the transcoder's delay")
+	assert.False(t, playlist.IsSourceDelayMeasured)
+	_, input := current.FetchHealth(t)
+	assert.True(t, input.IsTranscoded)
+
+	_, body = harness.FetchURL(t, fmt.Sprintf("%s/live/%s/thumbnail.jpg", cluster.PlaybackURL, current.ChannelName))
+	thumbnail, err := jpeg.Decode(strings.NewReader(body))
+	require.NoError(t, err, "%.100q", body)
+	assert.Equal(t, 256, thumbnail.Bounds().Dy())
 }
 
 func testPassThrough(t *testing.T, cluster *launcher.Cluster) {

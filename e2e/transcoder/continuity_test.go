@@ -195,7 +195,7 @@ func TestSlowStartOfTheFirstEncoderLosesNothing(t *testing.T) {
 	t.Parallel()
 	wrapper := installScript(t, "#!/bin/sh\ncase \"$*\" in *mpjpeg*) sleep 1.5; esac\nexec ffmpeg \"$@\"\n")
 	// The whole input is written at once.
-	outputs := transcodeWithOptions(t, transcodingOptions{executable: wrapper, maxOmittedDuration: 3 * media.Timescale}, encodeCounter(t, 30, 3, x264Options))
+	outputs := transcodeWithOptions(t, transcodingOptions{executable: wrapper, hasUsualTimeouts: true, maxOmittedDuration: 3 * media.Timescale}, encodeCounter(t, 30, 3, x264Options))
 	require.Equal(t, listIndexes(90), outputs.decodeCounter(t))
 }
 
@@ -230,7 +230,7 @@ func TestHungDecoderIsAFailureOfTheNode(t *testing.T) {
 	runWithEachFFmpeg(t, "H.264", func(t *testing.T, executable string) {
 		wrapper, listProcessIDs := wrapFFmpeg(t, executable)
 		isStopped := false
-		outputs := transcodeWithOptions(t, transcodingOptions{executable: wrapper, beforeWrite: func(_ *transcoder.Transcoder, duration int64) {
+		outputs := transcodeWithOptions(t, transcodingOptions{executable: wrapper, hasUsualTimeouts: true, beforeWrite: func(_ *transcoder.Transcoder, duration int64) {
 			if !isStopped && duration > media.Timescale {
 				require.NoError(t, syscall.Kill(listProcessIDs("decoder")[0], syscall.SIGSTOP))
 				isStopped = true

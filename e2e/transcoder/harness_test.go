@@ -36,6 +36,8 @@ const (
 	frameDuration = media.Timescale / 30
 	// maxHeldDuration is the video that the transcoder may need before it outputs the start of it. Two frames are the lookahead.
 	maxHeldDuration = 7 * frameDuration
+	// testTimeout ends a transcoder whose output never comes.
+	testTimeout = 3 * time.Minute
 )
 
 var ladder = []media.RungTarget{{ShortSide: 72, Bitrate: 300_000}, {ShortSide: 144, Bitrate: 900_000}}
@@ -166,8 +168,8 @@ type transcodingOptions struct {
 	executable string
 	isConfined bool
 	startTime  int64
-	// extraTimeout is for input that needs no restart of ffmpeg.
-	extraTimeout time.Duration
+	// hasUsualTimeouts is for a test of the timeouts. Any other does not depend on the speed of the machine.
+	hasUsualTimeouts bool
 	// ladder replaces the default one.
 	ladder []media.RungTarget
 	// maxOmittedDuration is the video that may have no output.
@@ -183,7 +185,9 @@ func transcodeWithOptions(t *testing.T, options transcodingOptions, input []inpu
 	var restartCount atomic.Int32
 	pool := &transcoder.Pool{
 		Executable: options.executable, Encoder: transcoder.DefaultEncoder, CapacityCores: 4, IsConfined: options.isConfined, OnRestart: func() { restartCount.Add(1) },
-		ExtraTimeout: options.extraTimeout,
+	}
+	if !options.hasUsualTimeouts {
+		pool.ExtraTimeout = testTimeout
 	}
 	if options.ladder == nil {
 		options.ladder = ladder
@@ -193,7 +197,7 @@ func transcodeWithOptions(t *testing.T, options transcodingOptions, input []inpu
 		OnThumbnail: func(image []byte) { thumbnail.Store(image) },
 	})
 	defer subject.Close()
-	defer time.AfterFunc(time.Minute, subject.Close).Stop()
+	defer time.AfterFunc(testTimeout, subject.Close).Stop()
 	var inputDuration, outputDuration, decodeTime int64
 	readOutput := func() error {
 		output, err := subject.Read()
@@ -233,9 +237,9 @@ func transcodeWithOptions(t *testing.T, options transcodingOptions, input []inpu
 	return outputs
 }
 
-// transcode requires an output without a loss or a restart. On a busy machine, the start of ffmpeg alone can exceed the usual timeout.
+// transcode requires an output without a loss or a restart.
 func transcode(t *testing.T, executable string, input []inputFrame) result {
-	outputs := transcodeWithOptions(t, transcodingOptions{executable: executable, isConfined: true, extraTimeout: time.Minute}, input)
+	outputs := transcodeWithOptions(t, transcodingOptions{executable: executable, isConfined: true}, input)
 	requireContinuity(t, outputs)
 	require.Zero(t, outputs.restartCount)
 	return outputs

@@ -66,12 +66,15 @@ func startAudioEncoder(group *processGroup, format *audioFormat, position int64,
 	return e, e.write(buildStreamHeader(buildAudioTrack(format)))
 }
 
-// isStalled takes the position of each input, and reports whether the output has been overdue for progressTimeout.
+// isStalled takes the position of each input, and reports whether the output has been overdue for progressTimeout, without a
+// lack of CPU time.
 func (e *audioEncoder) isStalled(position int64, now time.Time) bool {
 	if e.overdueTime.IsZero() || position-unwrapTime(e.outputPosition.Load(), position) <= maxAudioDelay {
 		e.overdueTime = now
 	}
-	return now.Sub(e.overdueTime) > progressTimeout
+	// The limit on the backlog ends a process that spins.
+	overdueDuration := now.Sub(e.overdueTime) - e.group.pool.ExtraTimeout
+	return overdueDuration > progressTimeout && (overdueDuration > maxBacklogAge || !e.readState().isRunnable)
 }
 
 // finish returns once the remaining frames have their results. e may be nil.
@@ -80,7 +83,7 @@ func (e *audioEncoder) finish() {
 		return
 	}
 	e.closeInput()
-	defer time.AfterFunc(e.getTimeout(), e.stop).Stop()
-	<-e.isCollected
+	_ = e.waitForClose(e.isCollected) // The audio of a process that hangs is a marked loss.
 	e.stop()
+	<-e.isCollected
 }

@@ -64,7 +64,7 @@ func startDecoder(group *processGroup, work *job) (*decoder, error) {
 	size := work.topRung().pictureSize
 	d := &decoder{
 		process: started, codec: work.Source.Codec, threadCount: work.countDecoderThreads(), pictureSize: size.Width * size.Height * 3 / 2,
-		times: bufio.NewScanner(started.outputs[timesOutput]), outputID: -1, presentationTimes: map[int64]int64{}, held: map[int64][]byte{},
+		times: bufio.NewScanner(outputReader{started, timesOutput, started.getTimeout()}), outputID: -1, presentationTimes: map[int64]int64{}, held: map[int64][]byte{},
 	}
 	d.writtenID.Store(-1)
 	return d, nil
@@ -149,8 +149,7 @@ func (d *decoder) readPicture(awaitedID int64) error {
 	samples := d.freeBuffers[len(d.freeBuffers)-1]
 	for size := 0; size < len(samples); {
 		writtenID := min(d.writtenID.Load(), awaitedID-1)
-		_ = d.outputs[samplesOutput].SetReadDeadline(time.Now().Add(d.getTimeout())) // The read reports a closed file.
-		readSize, err := io.ReadFull(d.outputs[samplesOutput], samples[size:])
+		readSize, err := io.ReadFull(outputReader{d.process, samplesOutput, d.getTimeout()}, samples[size:])
 		if size += readSize; errors.Is(err, os.ErrDeadlineExceeded) && min(d.writtenID.Load(), awaitedID-1) == writtenID {
 			return d.explainTimeout(err)
 		} else if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -167,7 +166,6 @@ func (d *decoder) readPicture(awaitedID int64) error {
 
 func (d *decoder) readPictureID() (int64, error) {
 	const presentationTimeField = 2
-	_ = d.outputs[timesOutput].SetReadDeadline(time.Now().Add(d.getTimeout())) // Scan reports a closed file.
 	for d.times.Scan() {
 		if fields := strings.Split(d.times.Text(), ","); len(fields) > presentationTimeField && !strings.HasPrefix(fields[0], "#") {
 			packetTime, err := strconv.ParseInt(strings.TrimSpace(fields[presentationTimeField]), 10, 64)
@@ -183,8 +181,7 @@ func (d *decoder) readPictureID() (int64, error) {
 // explainTimeout tells a process that hangs from one that has rejected its pictures, which ends without output once its input does.
 func (d *decoder) explainTimeout(timeout error) error {
 	d.closeInput()
-	_ = d.outputs[samplesOutput].SetReadDeadline(time.Now().Add(exitTimeout)) // The read reports a closed file.
-	if _, err := d.outputs[samplesOutput].Read(make([]byte, 1)); errors.Is(err, io.EOF) {
+	if _, err := (outputReader{d.process, samplesOutput, exitTimeout}).Read(make([]byte, 1)); errors.Is(err, io.EOF) {
 		return errUndecodable
 	}
 	return d.explainError(timeout)

@@ -83,23 +83,32 @@ func (e *encoder) encodeFrame(frame *frameCommand, samples []byte, keyframes *pa
 		packetTime |= 1
 	}
 	e.duration += frame.Duration
-	select {
-	case e.pending <- pendingFrame{frame.Index, packetTime, *keyframes, withheldRungs}:
-		return e.write(buildBlockHeader(packetTime, true, len(samples)), samples)
-	case <-e.isCollected:
-		return e.explainError(io.EOF)
-	case <-time.After(e.getTimeout()):
-		return e.explainError(os.ErrDeadlineExceeded)
+	err := retryUntilHung(e.getTimeout(), e.readState, func(deadline time.Time) error {
+		select {
+		case e.pending <- pendingFrame{frame.Index, packetTime, *keyframes, withheldRungs}:
+			return nil
+		case <-e.isCollected:
+			return io.EOF
+		case <-time.After(time.Until(deadline)):
+			return os.ErrDeadlineExceeded
+		}
+	})
+	if err != nil {
+		return e.explainError(err)
 	}
+	return e.write(buildBlockHeader(packetTime, true, len(samples)), samples)
 }
 
 // finish returns once the remaining frames have their results.
 func (e *encoder) finish() error {
 	e.closeInput()
 	close(e.pending)
-	defer time.AfterFunc(e.getTimeout(), func() { e.group.fail(e.explainError(os.ErrDeadlineExceeded)) }).Stop()
-	<-e.isCollected
-	<-e.hasEnded
+	for _, done := range []chan struct{}{e.isCollected, e.hasEnded} {
+		if err := e.waitForClose(done); err != nil {
+			e.group.fail(e.explainError(err))
+			<-done
+		}
+	}
 	e.stop()
 	return e.group.ctx.Err()
 }

@@ -19,9 +19,6 @@ import (
 	"vaselka/internal/transport/wait"
 )
 
-// progressTimeout is the time without reading, or without the output that is due, after which ffmpeg is taken to hang.
-const progressTimeout = 2 * time.Second
-
 // processGroup holds the ffmpeg processes of one pipeline. The first failure ends them all.
 type processGroup struct {
 	pool *Pool
@@ -36,6 +33,7 @@ type processGroup struct {
 // process is one run of ffmpeg. Its exit fails its group, unless its input was closed first.
 type process struct {
 	name  string
+	id    int
 	group *processGroup
 	input *os.File
 	// outputs are the descriptors from firstOutputDescriptor on. Each has one stream, so that no muxer delays a frame to interleave it.
@@ -75,7 +73,8 @@ func (g *processGroup) startProcess(name, arguments string, outputCount int, mem
 	if err != nil {
 		return nil, fmt.Errorf("ffmpeg: %w", err)
 	}
-	g.processIDs.Store(command.Process.Pid, nil)
+	started.id = command.Process.Pid
+	g.processIDs.Store(started.id, nil)
 	g.tasks.Go(func() {
 		defer g.processIDs.Delete(command.Process.Pid)
 		if _ = command.Wait(); !started.isInputClosed.Load() {
@@ -106,19 +105,6 @@ func openSocketPair() (ownEnd, childEnd *os.File, _ error) {
 func (p *process) closeInput() {
 	p.isInputClosed.Store(true)
 	_ = p.input.Close() // A second call fails harmlessly.
-}
-
-func (p *process) getTimeout() time.Duration { return progressTimeout + p.group.pool.ExtraTimeout }
-
-// write returns an error if the process does not take all chunks within its timeout.
-func (p *process) write(chunks ...[]byte) error {
-	_ = p.input.SetWriteDeadline(time.Now().Add(p.getTimeout())) // Write reports a closed file.
-	for _, chunk := range chunks {
-		if _, err := p.input.Write(chunk); err != nil {
-			return p.explainError(err)
-		}
-	}
-	return nil
 }
 
 // explainError turns the failure of a pipe into that of the process. A broken pipe precedes the exit status, which says more.

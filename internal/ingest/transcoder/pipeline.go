@@ -115,7 +115,7 @@ func (p *pipeline) distributeCommands(commands <-chan *command, pictures, video,
 				send(video, &command{Picture: next.Picture})
 			}
 		case next.Frame != nil:
-			next.Frame.planTime = time.Now().Add(-next.Frame.Age)
+			next.Frame.planTime = time.Now().Add(p.group.pool.ExtraTimeout - next.Frame.Age)
 			p.newestFrameTime.Store(next.Frame.StartTime)
 			fallthrough
 		default:

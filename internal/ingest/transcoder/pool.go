@@ -35,7 +35,8 @@ type Pool struct {
 	CapacityCores float64
 	// IsConfined denies ffmpeg the node's files and the network, and limits its memory.
 	IsConfined bool
-	// ExtraTimeout lengthens the waits for ffmpeg. It suits input that waits for the output instead of arriving in real time.
+	// ExtraTimeout lengthens the waits for ffmpeg, and that of a frame before it is skipped or lowers the effort. It suits
+	// input that waits for the output instead of arriving in real time.
 	ExtraTimeout time.Duration
 	// OnRestart is called each time that an ffmpeg process is replaced after a failure.
 	OnRestart func()

@@ -252,7 +252,7 @@ func (t *Transcoder) handleExit(cause error, mayStart bool) error {
 
 // prepareReplay discards what the next pipeline cannot or need not decode. Its first frame then follows a loss.
 func (t *Transcoder) prepareReplay(cause error, now time.Time) {
-	video, meter, count := &t.video, &t.load.dropped, t.video.countStaleFrames(now)
+	video, meter, count := &t.video, &t.load.dropped, t.video.countStaleFrames(now.Add(-t.config.Pool.ExtraTimeout))
 	if position, _ := video.findFrame(t.run.resultIndex + 1); errors.Is(cause, errUndecodable) && position < len(video.frames) {
 		meter = &t.rejected
 		video.discardPicturesBefore(video.frames[position].picture.keyframeID + 1)
