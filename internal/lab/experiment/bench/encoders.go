@@ -120,17 +120,20 @@ func (r *run) listIngestAddresses(ctx context.Context) ([]string, error) {
 func (r *run) waitUntilLive(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, channelStartTimeout)
 	defer cancel()
+	var cause error
 	for names := r.channelNames; len(names) > 0; {
 		channel, err := r.admin.Channel(ctx, names[0])
 		if err == nil && channel.Health.State == admin.HealthOK && len(channel.Ladder) > 0 {
-			names = names[1:]
+			names, cause = names[1:], nil
 			continue
 		}
 		if err == nil {
-			err = fmt.Errorf("health is %q %s", channel.Health.State, channel.Health.Reason)
+			cause = fmt.Errorf("health is %q %s", channel.Health.State, channel.Health.Reason)
+		} else if ctx.Err() == nil || cause == nil {
+			cause = err
 		}
 		if !wait.Sleep(ctx, pollInterval) {
-			return fmt.Errorf("channel %s did not start: %w", names[0], err)
+			return fmt.Errorf("channel %s did not start within %v: %w", names[0], channelStartTimeout, cause)
 		}
 	}
 	return nil

@@ -51,7 +51,9 @@ func (m *machine) configureNode(node *launcher.NodeConfig) {
 	// The default of one worker per core is for a node that has its machine to itself.
 	switch node.Role {
 	case topology.RoleEdge:
-		node.ExtraArguments = []string{"--workers=" + strconv.Itoa(max(1, len(m.nodeCores)/(zoneCount-1)))}
+		node.ExtraArguments = append([]string{"--workers=" + strconv.Itoa(max(1, len(m.nodeCores)/(zoneCount-1)))}, m.scenario.Cluster.EdgeArguments...)
+	case topology.RoleOrigin:
+		node.ExtraArguments = slices.Clone(m.scenario.Cluster.OriginArguments)
 	case topology.RoleRouter:
 		node.ExtraArguments = []string{"--workers=1"}
 	}
