@@ -218,7 +218,11 @@ func (p *Probe) visitFields(f *codec.Fields) {
 // Marshal returns the body of the message as two slices, so that the payload is not copied. It omits Type.
 func (m *Message) Marshal() (fields, payload []byte) {
 	if m.Record == nil {
-		return codec.Marshal(make([]byte, 0, 128), m.visitFields), nil
+		size := 128
+		for _, header := range m.Headers {
+			size += header.EstimateEncodedSize()
+		}
+		return codec.Marshal(make([]byte, 0, size), m.visitFields), nil
 	}
 	return codec.Marshal(make([]byte, 0, m.Record.EstimateEncodedSize()), m.visitFields), m.Record.Payload
 }
