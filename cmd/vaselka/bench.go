@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,9 @@ import (
 	"vaselka/internal/node/config"
 	"vaselka/internal/node/launcher"
 )
+
+// benchGCPercent spends memory on fewer collections, each of which delays the viewers' timers. The encoders' frames are all garbage.
+const benchGCPercent = 300
 
 // benchFlags holds the flags of `vaselka bench` that are not bench.Options as they stand.
 type benchFlags struct {
@@ -49,6 +53,9 @@ func newBenchCommand() *cobra.Command {
 			}
 			if err := input.resolve(description); err != nil {
 				return err
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(benchGCPercent)
 			}
 			if description.Shaper == scenario.ShaperPacket && input.options.Existing == nil {
 				if err := namespace.Enter(); err != nil {
