@@ -202,16 +202,48 @@ The first two rows mirror the edge's own work, and the third has no counterpart 
 media. TLS 1.3 allows skipping records, but a benchmark that checks no bytes is not worth its cores. Polling at a fixed tick would save the fourth row. It would also spare
 the edges their wake-ups of the generator, and so flatter them against earlier figures. Neither was built.
 
-## How a shaped viewer differs from a phone
+## A timer that finds queued input
 
-This is the state at `27bc0500`.
+On 18 machines at 12,000 viewers each, generators were 83% busy besides 12% of stolen time, and ran 1.3 timers per part. Locally, one loop with 2,500 viewers had a p99 timer delay
+of 2 ms in every second but the two after an edge's death, which had 64 and 72 ms and made the run invalid. In those, 83% of its time was in timers, and two things fed that:
+
+- While input waited in the loop, its viewer's timers ran the model past it. That visit was wasted, and the input then entered the model late.
+- The backlog flag came from the oldest entry of the loop's queue. Once timers did the reads, that queue held only stale entries and lost 64 per iteration, so the flag outlasted the backlog.
+
+A timer now leaves such a viewer to its read, and only writes what is due. It reads a connection whose own input has waited for 200 ms, so a loop that cannot keep that bound still has late timers.
+This is the skipping that was [declined above](#a-loop-that-stays-saturated), with that bound. **Its cost:** a request that the player would have made on that timer leaves with the read, up to 200 ms later,
+and `socket_delay` shows that, but `timer_delay` does not.
+
+Each pair ran at once against the same three edges, with 360p and 2% verified, on a busy machine. The new version also has the two smaller changes below.
+
+| Load | Cores, old → new | Timer delay p99, ms | Deal reach |
+|---|---|---|---|
+| 1,700 viewers each, sharing one core; two pairs | 0.409 → 0.393, 0.421 → 0.408 | 11 → 10, 46 → 10 | Equal within 0.05 points |
+| 4,400 viewers and a core each, which is too many, and an edge is killed; two pairs, without the HPACK change | 1.00 → 1.00, 0.98 → 0.97 | 80 → 72, 77 → 97 | 89.3 → 90.8%, 93.9 → 94.2% |
+| 1,000 viewers each, and edges that are stopped for 40% of the time | 0.276 → 0.282 | 6 → 7 | Equal within 0.1 points |
+
+So the gain is 3 to 4% where sockets queue, and a saturated loop remains invalid. A part of 360p still costs about 45 µs.
+
+| Also tried | Result | Kept |
+|---|---|---|
+| `TCP_INQ` on the discard, which saves the third read | 1.9% of the profile before, and none after; `recvmsg` gives some of it back. Not timed alone. | Yes |
+| The date that an edge inserts into the HPACK table each second is decoded in batches, and Server-Timing is found by its prefix instead of in every 15th block | 2.2% of the profile before. Not timed alone. | Yes |
+| Prefetch the player's queue, estimator and controller | 0.397 cores with and without | No |
+| Profile-guided optimization | 0.326 → 0.323 and 0.321 → 0.316 cores, for a second compilation of everything | No |
+| No idle Go processor, so that a preemption wakes no thread | 0.399 → 0.384 cores, but timer p99 6 → 16 ms | No |
+| No timer while the next part and its playlist are both requested and late | No change. The guess was that late edges cause those visits, and they are under 1% of the parts. | No |
+
+Late edges do multiply the visits: counted per part, 0.18 visits and 0.06 separate writes became 0.7 and 0.45. A response that arrives shortly before the next part leaves no time to run ahead.
+Writing those requests early would hide the edge's own delay. Of the rest, 28% is the request's write, half of which is the edge's receive path on loopback, 12% the reads, and 23% the model and the player.
+
+## How a shaped viewer differs from a phone
 
 The load generator takes three shortcuts. They apply to HTTP/2 under the `stream` shaper, and never to probes and recorded viewers.
 
 | Difference | Effect |
 |---|---|
 | A viewer that has no request at the edge, or waits only for the next part, runs up to 190 ms ahead. It writes its requests for that part early and together. | The edge holds them for longer and reads fewer packets. A lost connection reaches the player up to that much later. |
-| Input enters the TCP model at the poll that reported it | The load generator's read backlog shows in `socket_delay`, and not as a slow link |
+| Input enters the TCP model at the poll that reported it, and the viewer's timers wait up to 200 ms for that read | The load generator's read backlog shows in `socket_delay`, and not as a slow link or in `timer_delay` |
 | While timers are 50 ms late, a viewer with an open connection does not dial another | An overloaded load generator causes no connection storm; the report counts these attempts |
 
 To save CPU, set `verified_share` below 1. Cleartext HTTP/2 viewers then check only that share of the later copies in full, chosen at
