@@ -74,7 +74,7 @@ func (s *Session) AppendFrameData(buffer []byte, rungIndex, index int) []byte {
 	// The offset depends on every identity field, so a frame with a corrupt identity fails verification.
 	paddingOffset := media.Checksum(identity[:]) % paddingOffsetCount
 
-	buffer = slices.Grow(buffer, frameSize)
+	buffer = slices.Grow(buffer, seiOverhead+prefixSize+payloadSize+lengthPrefixSize+len(slice))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(seiOverhead-lengthPrefixSize+prefixSize+payloadSize))
 	buffer = append(buffer, nalHeaderSEI, seiTypeUserData)
 	buffer = append(buffer, seiSizePrefix[:prefixSize]...)
