@@ -73,3 +73,17 @@ A write takes from one round trip to the leader's nearest member to 420 ms, with
 - Each node uses the nearest member of etcd. It repeats a write at once if the leader changes, or if only a farther member answers.
 - A writer that has lost only etcd hands its channels over after 5 s instead of 3.
 - An origin of another region takes over from members that answer only after 2 s, or when the writer has asked for it.
+
+## The writer and the leader, again
+
+`regions.yaml` had 2.2 s in one of three kills of a zone. The nodes' logs of `region-leader.yaml` showed two delays beyond the election's round trips:
+
+| Delay | Cause | Change |
+|---|---|---|
+| 0.4 to 1.4 s | The takeover had sealed, and its write was waiting for the election. After 1 s the origin's last answer from etcd was over 2 s old, so it sent the encoder away. The next origin wrote an intent first, or forwarded the encoder once its watch showed the winner. | With regions, an origin whose write is in flight keeps the encoder until that answer is 4 s old. One that is cut off from etcd alone keeps it for up to 2 s longer. |
+| Not isolated | The campaign began 0.68 s after a pause. Raft's own timeout of 0.5 to 1 s can have ended by then, and a pre-candidate ignores the message that starts a campaign. | With regions, Raft's timeout is 1 to 2 s. A failure that the heartbeats do not show takes that much longer. |
+
+Together they reduced the longest interval of four pauses from 3.24 to 1.77 s. That is one run each, and both were invalid, with a timer delay of 70 to 77 ms.
+
+**What is left** when the leader is in the central region: 0.2 s to notice an exit or 0.55 s for a silence, then 250 ms each for the vote, the first entry and the write, and up to 200 ms of the part's own duration.
+That is 1.15 or 1.5 s before any handshake, sync or fan-out, and a follower that lacks an entry adds 250 ms. A silence therefore cannot meet 1.5 s with this design.

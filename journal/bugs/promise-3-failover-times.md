@@ -27,3 +27,8 @@ a channel stopped for 2.3 s in a 4 s outage of etcd and one store, through which
 
 **With a lease for each process.** The [region lease](../region-loss.md) needs no long lease behind it, because its arbiters are processes that never forget a revocation. Within a region it would turn the 7.5 s without half of the arbiters into
 a wait for an operator, so the case remains.
+
+**The last 20 ms on a busy machine.** `origin-crash.yaml` had 420 ms and `origin-pause.yaml` 823 ms, each in one of 20 faults beside other scenarios. In the nodes' logs of similar runs, a takeover usually took 10 to 40 ms, and
+100 to 400 ms when other work delayed the processors or the shared disk. All its steps grew together, and no timer or retry was involved. It needs four syncs in turn: the intent, the copy, the next generation and the first commit.
+
+Omitting the intent, as with regions, would save about a third. It was not built: a reset connection makes a working writer look failed, and a seal in the first 2 s of an outage of etcd would stop that channel until etcd returns.
