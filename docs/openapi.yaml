@@ -107,6 +107,18 @@ paths:
         "201": { description: The cue, content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
         "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}/captions:
+    parameters: [{ $ref: "#/components/parameters/Name" }]
+    post:
+      operationId: createCaption
+      summary: Show timed text to the viewers of a live channel, and record it
+      description: >-
+        409 if the channel is not broadcasting, or its broadcast has another language; 429 above 5 captions per second, in bursts of 32, or
+        while 32 captions or 4 KiB of text run or wait. After a 503 the caption may still appear: repeat the request with its `request_id`.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/CreateCaptionRequest" } } } }
+      responses:
+        "201": { description: The committed caption, content: { application/json: { schema: { $ref: "#/components/schemas/Caption" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/cues/{id}:
     parameters:
       - $ref: "#/components/parameters/Name"
@@ -614,7 +626,8 @@ components:
         bitrate: { type: integer, description: bit/s }
         codecs: { type: string }
         frame_rate: { type: number }
-        has_captions: { type: boolean }
+        has_captions: { type: boolean, description: The video has had CEA-608 captions }
+        caption_language: { type: string, description: The language of the captions from the API; absent before the first }
         transcoded: { type: boolean }
     TreeNode:
       type: object
@@ -714,6 +727,25 @@ components:
         key_id: { type: string }
         stream_key: { type: string, description: "Only its hash is stored, so it cannot be shown again" }
         pending: { type: boolean, description: A broadcast may still be using a revoked key }
+    CreateCaptionRequest:
+      type: object
+      required: [text]
+      properties:
+        text: { type: string, description: "Plain text of up to 512 bytes. Empty lines are removed." }
+        duration_seconds: { type: number, minimum: 0.2, maximum: 30, default: 3 }
+        start_date:
+          type: string
+          format: date-time
+          description: The capture time of the first frame, within a minute of the present. The default and the earliest is the first frame that no viewer has.
+        language: { type: string, description: "A BCP 47 tag; by default that of the broadcast's earlier captions" }
+        request_id: { type: string, description: "With it, a repetition returns the same caption until 16 s after its end" }
+    Caption:
+      type: object
+      properties:
+        text: { type: string }
+        start_date: { type: string, format: date-time }
+        end_date: { type: string, format: date-time }
+        language: { type: string, description: "`und` until a caption names one" }
     CreateCueRequest:
       type: object
       required: [id]
@@ -894,7 +926,7 @@ components:
     Scopes:
       type: array
       description: >-
-        `read` gets channels and nodes; `cues` allows everything below /cues; `playback` issues playback tokens; `channels`
+        `read` gets channels and nodes; `cues` allows everything below /cues and /captions; `playback` issues playback tokens; `channels`
         allows the other changes below /v1/channels; `admin` allows every operation.
       items: { type: string, enum: [read, cues, playback, channels, admin] }
     RestoreResult:

@@ -113,6 +113,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Port](player-port.md) | How do two players stay identical? |
 | | [Baselines](player-baselines.md) | How are other players compared fairly? |
 | | [Watch page](watch-page.md) | How does hls.js leave a failed edge? |
+| | [Captions](captions.md) | How does timed text reach every player at no cost to other shows? |
 | | [Page state](page-state.md) | How do the pages show only confirmed state? |
 | | [Browser player](browser-player.md) | How do real viewers get the Go player's decisions? |
 | | [First visit](first-visit.md) | What does a shopper with an empty cache lose, and where? |

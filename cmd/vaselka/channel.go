@@ -46,6 +46,7 @@ func newChannelCommand() *cobra.Command {
 	)
 	command.AddCommand(newViewerCommands(options)...)
 	command.AddCommand(newCueCommands(options)...)
+	command.AddCommand(newCaptionCommand(options))
 	command.AddCommand(newOutputCommands(options)...)
 	command.AddCommand(newHistoryCommands(options)...)
 	return command

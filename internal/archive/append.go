@@ -122,6 +122,9 @@ func (r *Recording) Append(ctx context.Context, batch Batch) (next *Recording, i
 // takes only the dates, the cues and the usage.
 func (r *Recording) addSegment(ctx context.Context, segment Segment, source SourceSegment) error {
 	descriptor, isCounted := source.Describe(), false
+	if len(r.Ladder) == 0 && len(segment.Extents) == 0 { // A channel that records no media records no speech either.
+		segment.Captions = nil
+	}
 	if r.IsThinned {
 		thinned, _ := segment.keepRung(r.thinnedRung)
 		segment = *thinned
@@ -166,6 +169,7 @@ func (r *Recording) addSegment(ctx context.Context, segment Segment, source Sour
 	r.TargetDuration = max(r.TargetDuration, source.Records[0].TargetDuration)
 	for _, record := range source.Records {
 		r.addCues(record.Cues)
+		r.Ladder.InheritCaptions(record.Ladder)
 	}
 	return nil
 }

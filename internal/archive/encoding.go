@@ -131,6 +131,7 @@ func (s *Segment) visitFields(f *codec.Fields, formats []*Format) {
 	codec.Uint(f, 11, &s.firstIndex)
 	codec.Uint(f, 12, &s.recordCount)
 	f.Bool(13, &s.followsOmission)
+	codec.List(f, 14, &s.Captions, (*media.Caption).VisitFields)
 	switch {
 	case !f.IsDecoding():
 	case formatIndex >= len(formats):

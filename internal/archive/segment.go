@@ -44,6 +44,8 @@ type Segment struct {
 	Format    *Format
 	// Extents is parallel to Format.Ladder, or is empty if the segment has no media.
 	Extents []Extent
+	// Captions has those that overlap the segment.
+	Captions []media.Caption
 
 	// firstIndex and recordCount give the range of media.Header.Index. They are 0 if not even the headers were delivered.
 	firstIndex, recordCount uint64

@@ -56,7 +56,7 @@ func (s SourceSegment) buildSegment() *Segment {
 	segment := &Segment{
 		Timeline: first.Timeline, Sequence: first.Sequence, DiscontinuityCount: first.DiscontinuityCount, Date: first.CaptureDate,
 		MediaTime: first.MediaTime, IsMissing: s.IsMediaLost, firstIndex: first.Index, recordCount: uint64(len(s.Records)),
-		Format: &Format{InitID: first.InitID, Ladder: first.Ladder, InitSections: first.InitSections},
+		Format: &Format{InitID: first.InitID, Ladder: first.Ladder, InitSections: first.InitSections}, Captions: media.ListDisplayedCaptions(s.Records...),
 	}
 	for _, record := range s.Records {
 		segment.Duration += record.Duration

@@ -113,7 +113,6 @@ func (s *Summary) addUsage(date time.Time, usage Usage) {
 }
 
 // addRungs adds the rungs that segment has media of. A rung keeps the description with its highest bitrate.
-// Captions are declared for the whole recording, whenever they began.
 func (s *Summary) addRungs(segment *Segment) {
 	previous := slices.Clone(s.Ladder)
 	for index, extent := range segment.Extents {
@@ -128,6 +127,5 @@ func (s *Summary) addRungs(segment *Segment) {
 		}
 	}
 	s.Ladder.InheritCaptions(previous)
-	s.Ladder.InheritCaptions(segment.Format.Ladder)
 	slices.SortStableFunc(s.Ladder, func(a, b media.Rung) int { return a.Bitrate - b.Bitrate })
 }

@@ -48,6 +48,7 @@ func (r *Recording) advanceThinning(ctx context.Context, rungName string) (isCha
 	if len(r.Ladder) <= 1 {
 		r.thinnedEndNumber = r.GetEndNumber()
 	}
+	previous := r.Ladder
 	r.IsThinned, r.thinnedRung, r.Ladder, r.isStartOpen = true, rungName, nil, false
 	for segment, err := range r.Segments(ctx, 0, math.MaxUint64) {
 		if err != nil {
@@ -56,6 +57,7 @@ func (r *Recording) advanceThinning(ctx context.Context, rungName string) (isCha
 		thinned, _ := segment.keepRung(rungName)
 		r.addRungs(thinned)
 	}
+	r.Ladder.InheritCaptions(previous)
 	return true, nil
 }
 

@@ -24,7 +24,7 @@ func TestScopedTokenAllowsOnlyItsOperations(t *testing.T) {
 		f := newFixture(t)
 		const cuesPath, viewersPath = " /v1/channels/{name}/cues", " /v1/channels/{name}/viewers"
 		for scope, expected := range map[admin.Scope][]string{
-			admin.ScopeCues:     {"GET" + cuesPath, "POST" + cuesPath, "PATCH" + cuesPath + "/{id}", "DELETE" + cuesPath + "/{id}"},
+			admin.ScopeCues:     {"GET" + cuesPath, "POST" + cuesPath, "PATCH" + cuesPath + "/{id}", "DELETE" + cuesPath + "/{id}", "POST /v1/channels/{name}/captions"},
 			admin.ScopePlayback: {"POST /v1/channels/{name}/tokens", "GET" + viewersPath, "DELETE" + viewersPath + "/{id}", "PUT" + viewersPath + "/{id}"},
 			admin.ScopeRead: {
 				"GET /v1/channels", "GET /v1/channels/{name}", "GET /v1/nodes", "GET /v1/pathways", "GET /v1/channels/{name}/outputs", "GET /v1/channels/{name}/outputs/{id}", "GET /v1/regions",

@@ -124,6 +124,7 @@ func (a *API) listRoutes() []route {
 		newRoute("POST /v1/channels/{name}/cues", admin.ScopeCues, http.StatusCreated, a.createCue),
 		newRoute("PATCH /v1/channels/{name}/cues/{id}", admin.ScopeCues, http.StatusOK, a.updateCue),
 		newActionRoute("DELETE /v1/channels/{name}/cues/{id}", admin.ScopeCues, a.endCue),
+		newRoute("POST /v1/channels/{name}/captions", admin.ScopeCues, http.StatusCreated, a.createCaption),
 		newRoute("POST /v1/channels/{name}/tokens", admin.ScopePlayback, http.StatusCreated, a.createToken),
 		newRoute("GET /v1/channels/{name}/viewers", admin.ScopePlayback, http.StatusOK, a.listRevokedViewers),
 		newActionRoute("DELETE /v1/channels/{name}/viewers/{id}", admin.ScopePlayback, a.revokeViewer),

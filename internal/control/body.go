@@ -63,6 +63,8 @@ func describeJSONType(goType reflect.Type) string {
 		return "a string"
 	case reflect.Bool:
 		return "true or false"
+	case reflect.Float64:
+		return "a number"
 	case reflect.Slice:
 		return "an array"
 	case reflect.Map, reflect.Struct:

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -18,11 +19,39 @@ import (
 
 // cueRefusalStatusCodes gives the answer to each refusal of a writer.
 var cueRefusalStatusCodes = map[error]int{
-	packager.ErrCueDateRange:    http.StatusBadRequest,
-	packager.ErrCueConflict:     http.StatusConflict,
-	packager.ErrCueNotRunning:   http.StatusNotFound,
-	packager.ErrTooManyCues:     http.StatusTooManyRequests,
-	packager.ErrCueOrderUnknown: http.StatusServiceUnavailable,
+	packager.ErrCueDateRange:     http.StatusBadRequest,
+	packager.ErrCueConflict:      http.StatusConflict,
+	packager.ErrCueNotRunning:    http.StatusNotFound,
+	packager.ErrTooManyCues:      http.StatusTooManyRequests,
+	packager.ErrCueOrderUnknown:  http.StatusServiceUnavailable,
+	packager.ErrCaptionDateRange: http.StatusBadRequest,
+	packager.ErrCaptionConflict:  http.StatusConflict,
+	packager.ErrTooManyCaptions:  http.StatusTooManyRequests,
+}
+
+// convertWriterRefusal gives a writer's refusal its status code, and returns any other error as it is.
+func convertWriterRefusal(err error, channelName string) error {
+	if errors.Is(err, origin.ErrNotLive) {
+		return newError(http.StatusConflict, "channel %q is not broadcasting", channelName)
+	}
+	for cause, statusCode := range cueRefusalStatusCodes {
+		if errors.Is(err, cause) {
+			return newError(statusCode, "%v", err)
+		}
+	}
+	return err
+}
+
+// parseStartDate returns the zero time for the empty text.
+func parseStartDate(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	date, err := time.Parse(time.RFC3339, strings.ToUpper(text))
+	if err != nil || date.UTC().Year() <= 1 || date.UTC().Year() > 9999 {
+		return time.Time{}, fmt.Errorf(`start_date is %.80q, expected an RFC 3339 date such as "2027-01-07T18:15:59.5Z"`, text)
+	}
+	return date.UTC().Truncate(time.Millisecond), nil
 }
 
 func (a *API) listCues(request *http.Request, _ noBody) (admin.CueList, error) {
@@ -41,15 +70,11 @@ func (a *API) createCue(request *http.Request, body admin.CreateCueRequest) (adm
 	if body.ID == "." || body.ID == ".." {
 		return admin.Cue{}, newError(http.StatusBadRequest, "cue ID is %q, which a URL path cannot name", body.ID)
 	}
-	cue := media.Cue{ID: body.ID, Attributes: convertAttributes(body.Attributes)}
-	if body.StartDate != "" {
-		date, err := time.Parse(time.RFC3339, strings.ToUpper(body.StartDate))
-		if err != nil || date.UTC().Year() <= 1 || date.UTC().Year() > 9999 {
-			return admin.Cue{}, newError(http.StatusBadRequest, `start_date is %.80q, expected an RFC 3339 date such as "2027-01-07T18:15:59.5Z"`, body.StartDate)
-		}
-		cue.StartDate = date.UTC().Truncate(time.Millisecond)
+	startDate, err := parseStartDate(body.StartDate)
+	if err != nil {
+		return admin.Cue{}, newError(http.StatusBadRequest, "%v", err)
 	}
-	return a.changeCue(request, packager.CueStart, cue)
+	return a.changeCue(request, packager.CueStart, media.Cue{ID: body.ID, StartDate: startDate, Attributes: convertAttributes(body.Attributes)})
 }
 
 func (a *API) updateCue(request *http.Request, body admin.UpdateCueRequest) (admin.Cue, error) {
@@ -68,16 +93,8 @@ func (a *API) changeCue(request *http.Request, action packager.CueAction, cue me
 		return admin.Cue{}, newError(http.StatusBadRequest, "%v", err)
 	}
 	cues, err := a.sendCueRequest(request, command)
-	if errors.Is(err, origin.ErrNotLive) {
-		return admin.Cue{}, newError(http.StatusConflict, "channel %q is not broadcasting", channelName)
-	}
-	for cause, statusCode := range cueRefusalStatusCodes {
-		if errors.Is(err, cause) {
-			return admin.Cue{}, newError(statusCode, "%v", err)
-		}
-	}
 	if len(cues) == 0 || err != nil && !admin.IsPending(err) {
-		return admin.Cue{}, err
+		return admin.Cue{}, convertWriterRefusal(err, channelName)
 	}
 	described := describeCue(cues[0])
 	described.IsPending = err != nil

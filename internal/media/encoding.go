@@ -45,6 +45,7 @@ func (h *Header) VisitFields(f *codec.Fields) {
 	f.Bool(22, &h.IsHeldByCluster)
 	codec.Uint(f, 23, &h.BroadcastID)
 	codec.Text(f, 24, &h.EndReason)
+	codec.List(f, 25, &h.Captions, (*Caption).VisitFields)
 	f.Unknown(&h.unknownFields)
 	if f.IsDecoding() {
 		if err := h.checkPartCount(); err != nil {
@@ -62,7 +63,7 @@ func (h *Header) checkPartCount() error {
 
 // EstimateEncodedSize returns a capacity that holds the encoding of most headers, with that of a message around it.
 func (h *Header) EstimateEncodedSize() int {
-	size := 192 + len(h.ResumeState) + 64*len(h.Ladder) + 128*(len(h.Cues)+len(h.Events))
+	size := 192 + len(h.ResumeState) + 64*len(h.Ladder) + 128*(len(h.Cues)+len(h.Events)+len(h.Captions))
 	for _, section := range h.InitSections {
 		size += len(section)
 	}
@@ -126,6 +127,7 @@ func (r *Rung) VisitFields(f *codec.Fields) {
 	}
 	f.Bool(7, &r.HasCaptions)
 	f.Bool(8, &r.IsTranscoded)
+	codec.Text(f, 9, &r.CaptionLanguage)
 }
 
 func (p *RungPart) visitFields(f *codec.Fields) {

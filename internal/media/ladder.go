@@ -17,6 +17,8 @@ type Rung struct {
 	FrameRate float64 `json:"frame_rate,omitempty"`
 	// HasCaptions reports that the broadcast's video has had CEA-608 captions. The packager sets it.
 	HasCaptions bool `json:"has_captions,omitempty"`
+	// CaptionLanguage is the BCP 47 tag of the broadcast's Captions, or empty until it has had one. The packager sets it.
+	CaptionLanguage string `json:"caption_language,omitempty"`
 	// IsTranscoded reports that an ingest node encodes the rung.
 	IsTranscoded bool `json:"transcoded,omitempty"`
 }
@@ -39,6 +41,17 @@ func (l Ladder) InheritCaptions(source Ladder) {
 	for _, declared := range source {
 		for index := range l {
 			l[index].HasCaptions = l[index].HasCaptions || declared.HasCaptions
+			if declared.CaptionLanguage != "" && (l[index].CaptionLanguage == "" || l[index].CaptionLanguage == UnknownLanguage) {
+				l[index].CaptionLanguage = declared.CaptionLanguage
+			}
 		}
 	}
+}
+
+// GetCaptionLanguage returns the CaptionLanguage that all rungs have.
+func (l Ladder) GetCaptionLanguage() string {
+	if len(l) == 0 {
+		return ""
+	}
+	return l[0].CaptionLanguage
 }

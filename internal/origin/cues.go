@@ -30,6 +30,7 @@ const (
 // refusalCauses are the errors that a repeated command would get again. A reply names one by its index.
 var refusalCauses = []error{
 	ErrNotLive, packager.ErrTooManyCues, packager.ErrCueConflict, packager.ErrCueNotRunning, packager.ErrCueDateRange, packager.ErrCueOrderUnknown,
+	packager.ErrTooManyCaptions, packager.ErrCaptionDateRange, packager.ErrCaptionConflict,
 }
 
 // CueRequest is a request to a channel's writer.
@@ -38,8 +39,9 @@ type CueRequest struct {
 	// ChannelID and BroadcastID, unless they are 0, must be the writer's. It answers ErrNotLive otherwise.
 	ChannelID   uint64           `json:"channel_id,omitempty"`
 	BroadcastID media.TimelineID `json:"broadcast_id,omitempty"`
-	// Command is nil in a request for the running cues.
-	Command *packager.CueCommand `json:"command,omitempty"`
+	// Command and Caption are nil in a request for the running cues.
+	Command *packager.CueCommand     `json:"command,omitempty"`
+	Caption *packager.CaptionCommand `json:"caption,omitempty"`
 	// ExceededLimit, unless it is empty, is the reason to refuse a command that would add a revision.
 	ExceededLimit string `json:"exceeded_limit,omitempty"`
 }
@@ -49,6 +51,8 @@ type CueAnswer struct {
 	// Cues holds the newest revision of the command's cue, or all running cues.
 	Cues        []media.Cue      `json:"cues,omitempty"`
 	BroadcastID media.TimelineID `json:"broadcast_id,omitempty"`
+	// Caption is the request's, with its actual start date and language.
+	Caption *packager.CaptionCommand `json:"caption,omitempty"`
 	// The answer to a command is certain once etcd has the events of Timeline up to EventPosition, which is zero if
 	// the writer knows that it has.
 	Timeline      media.TimelineID `json:"timeline,omitempty"`
@@ -56,10 +60,10 @@ type CueAnswer struct {
 }
 
 // cueLimiters has a channel's rate limits.
-type cueLimiters struct{ starts, updates *rate.Limiter }
+type cueLimiters struct{ starts, updates, captions *rate.Limiter }
 
 func newCueLimiters() cueLimiters {
-	return cueLimiters{rate.NewLimiter(cueStartsPerSecond, cueStartBurst), rate.NewLimiter(cueUpdatesPerSecond, cueUpdateBurst)}
+	return cueLimiters{rate.NewLimiter(cueStartsPerSecond, cueStartBurst), rate.NewLimiter(cueUpdatesPerSecond, cueUpdateBurst), rate.NewLimiter(captionsPerSecond, captionBurst)}
 }
 
 type cueError struct {
@@ -86,6 +90,9 @@ func (s *Service) runCueRequest(request CueRequest) (CueAnswer, error) {
 	broadcast := s.findBroadcast(request.Channel)
 	if broadcast == nil {
 		return CueAnswer{}, errBroadcastStopped
+	}
+	if request.Caption != nil {
+		return broadcast.runCaptionRequest(request)
 	}
 	result, err := broadcast.decideCueRequest(request)
 	if request.Command == nil && errors.Is(err, ErrNotLive) {
@@ -133,13 +140,10 @@ func (b *broadcast) confirmWriter() error {
 func (b *broadcast) decideCueRequest(request CueRequest) (*packager.CueResult, error) {
 	var result *packager.CueResult
 	submit := func() (err error) {
+		if err := b.checkAddressee(request); err != nil {
+			return err
+		}
 		switch now := b.time(); {
-		case request.ChannelID != 0 && request.ChannelID != b.writer.ChannelID,
-			request.BroadcastID != 0 && request.BroadcastID != b.getBroadcastID(),
-			b.packager.IsEnded(), !b.packager.HasStarted():
-			return ErrNotLive
-		case b.packager.IsEmpty():
-			return errors.New("the broadcast's new timeline has no record yet")
 		case b.isSuspended && (request.Command == nil || request.Command.Action != packager.CueEnd):
 			return errors.New(errSuspended.Message) // No record or barrier would decide the request.
 		case request.Command == nil:
@@ -156,11 +160,26 @@ func (b *broadcast) decideCueRequest(request CueRequest) (*packager.CueResult, e
 		result, err = b.packager.AddCueCommand(*request.Command, b.time())
 		return err
 	}
-	isCommitted := func() bool {
-		return result.IsDecided && (len(b.uncommitted) == 0 || result.Position.IsBefore(b.uncommitted[0].Record.Position))
-	}
-	err := b.callAndWait(submit, isCommitted)
+	err := b.callAndWait(submit, func() bool { return result.IsDecided && b.isCommitted(result.Position) })
 	return result, err
+}
+
+// checkAddressee returns nil if the broadcast is the one that request names, is live, and has a record.
+func (b *broadcast) checkAddressee(request CueRequest) error {
+	switch {
+	case request.ChannelID != 0 && request.ChannelID != b.writer.ChannelID,
+		request.BroadcastID != 0 && request.BroadcastID != b.getBroadcastID(),
+		b.packager.IsEnded(), !b.packager.HasStarted():
+		return ErrNotLive
+	case b.packager.IsEmpty():
+		return errors.New("the broadcast's new timeline has no record yet")
+	}
+	return nil
+}
+
+// isCommitted takes the position of a record that the packager has emitted.
+func (b *broadcast) isCommitted(position media.Position) bool {
+	return len(b.uncommitted) == 0 || position.IsBefore(b.uncommitted[0].Record.Position)
 }
 
 // admitCueRevision returns nil if a cue may start or change now. An end needs no admission.

@@ -28,6 +28,11 @@ function buildPart(firstIndex: number, pairs: string[], delays = pairs.map(() =>
   return Buffer.concat([buildBox("moof", track), buildBox("mdat", ...pictures)]);
 }
 
+/** The caption covers the pictures from firstIndex to before endIndex. */
+function buildTimedText(id: number, firstIndex: number, endIndex: number, text: string, scheme = "urn:vaselka:caption"): Buffer {
+  return buildBox("emsg", 1 << 24, 90000, 0, firstIndex * frameTicks, (endIndex - firstIndex) * frameTicks, id, Buffer.from(`${scheme}\0\0${text}`));
+}
+
 /** Returns the text of each of frameCount frames. A part that is in an array follows a discontinuity. */
 function playParts(frameCount: number, ...parts: (Buffer | [Buffer])[]): string[] {
   const track = new CaptionTrack();
@@ -55,6 +60,14 @@ test("a caption ends at a seek, and after 16 s without a change", () => {
   assert.deepEqual(playParts(161, buildPart(0, [rollUp + "ab"])).slice(-2), ["ab", ""]);
 });
 
+test("timed text overlaps, is shown once however often parts repeat it, and ends at a seek", () => {
+  const [first, second] = [buildTimedText(1, 1, 4, "👋"), buildTimedText(2, 2, 9, "b")];
+  const parts = [[first, buildTimedText(3, 0, 9, "x", "other"), buildPart(0, ["", ""])], [first, second, buildPart(2, ["", "", ""])]].map((boxes) => Buffer.concat(boxes));
+  assert.ok(mayHaveCaptions(first));
+  assert.deepEqual(playParts(6, ...parts, [buildPart(5, [""])]), ["", "👋", "👋|b", "👋|b", "b", ""]);
+  assert.deepEqual(playParts(6, [Buffer.concat([second, buildPart(5, [""])])]).slice(4), ["", "b"]);
+});
+
 test("the decoder is loaded for the first part with captions, and again after a failure", async (context) => {
   context.mock.timers.enable({ apis: ["setTimeout"] });
   const [video, received, attempts] = [new EventTarget(), [] as number[], [] as number[]];
@@ -72,13 +85,13 @@ test("the decoder is loaded for the first part with captions, and again after a 
 
 test("every change of one byte gives text or an error", (context) => {
   context.mock.method(console, "log", () => {});
-  const part = buildPart(0, [rollUp + "ab", carriageReturn + flip]);
+  const part = Buffer.concat([buildTimedText(1, 0, 9, "a"), buildPart(0, [rollUp + "ab", carriageReturn + flip])]);
   for (let mutation = 0; mutation < 256 * part.length; mutation += 3) {
     const mutated = Buffer.from(Uint8Array.from(part).buffer);
     mutated[mutation >> 8] = mutation;
     mayHaveCaptions(mutated);
     try {
-      assert.ok(playParts(2, [mutated]).every((text) => text.length < 100));
+      assert.ok(playParts(2, [mutated]).every((text) => text.length < part.length));
     } catch (error) {
       assert.ok(error instanceof RangeError || error instanceof TypeError, String(error));
     }

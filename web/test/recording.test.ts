@@ -27,8 +27,8 @@ test("the rung rises with the buffer, and changes only at a keyframe", () => {
 });
 
 test("parts are the same wherever the chunks end", () => {
-  const buildBox = (size: number) => [0, 0, 0, size, ...Array<number>(size - 4).fill(size)];
-  const parts = [[...buildBox(12), ...buildBox(30)], [...buildBox(9), ...buildBox(8)]];
+  const buildBox = (type: string, size: number) => [0, 0, 0, size, ...Buffer.from(type), ...Array<number>(size - 8).fill(size)];
+  const parts = [[...buildBox("moof", 12), ...buildBox("mdat", 30)], [...buildBox("emsg", 10), ...buildBox("moof", 9), ...buildBox("mdat", 8)]];
   const data = Uint8Array.from(parts.flat());
   for (let chunkSize = 1; chunkSize <= data.length; chunkSize++) {
     const received: number[][] = [];

@@ -6,6 +6,27 @@ import { findBoxes, measureFields, timescale } from "../player/boxes.js";
 
 const [unitLengthSize, unitTypeMask, seiUnitType] = [4, 0x1f, 6];
 
+/** An emsg box has this scheme and an empty value at schemeOffset, and then the text. */
+const [schemeOffset, captionScheme] = [24, "urn:vaselka:caption\0\0"];
+
+/** A caption from the admin API. Its times are in seconds. */
+export interface TimedText {
+  id: number;
+  time: number;
+  endTime: number;
+  text: string;
+}
+
+/** Returns the captions that start in a part. A segment's first part also has those that started earlier. */
+export function readTimedText(part: Uint8Array): TimedText[] {
+  return findBoxes(part, "emsg").flatMap((box) => {
+    const message = new TextDecoder().decode(new Uint8Array(box.buffer, box.byteOffset, box.byteLength).subarray(schemeOffset));
+    if (!message.startsWith(captionScheme)) return [];
+    const time = Number(box.getBigUint64(8)) / timescale;
+    return { id: box.getUint32(20), time, endTime: time + box.getUint32(16) / timescale, text: message.slice(captionScheme.length) };
+  });
+}
+
 /** The byte pairs of CEA-608's first field in one picture. time is the picture's presentation time, in seconds. */
 export interface CaptionData {
   time: number;

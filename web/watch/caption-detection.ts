@@ -12,6 +12,7 @@ const retryDelayMs = 5000;
 
 /** It is also true for caption data that is only padding. */
 export function mayHaveCaptions(data: Uint8Array): boolean {
+  if (String.fromCharCode(...data.subarray(4, 8)) === "emsg") return true;
   for (let start = -1; (start = data.indexOf(embeddedPrefix[0], start + 1)) >= 0;) {
     if (embeddedPrefix.every((byte, index) => data[start + index] === byte)) return true;
   }

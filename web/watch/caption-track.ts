@@ -2,7 +2,7 @@
 
 import { readTiming } from "../player/boxes.js";
 import type { AppendedPart } from "../player/media-buffer.js";
-import { readCaptionData } from "./caption-boxes.js";
+import { readCaptionData, readTimedText, type TimedText } from "./caption-boxes.js";
 import { CaptionDecoder } from "./caption-decoder.js";
 
 /** An embedded caption that nothing changes or erases disappears after this time. */
@@ -19,9 +19,15 @@ export class CaptionTrack {
   #time = -Infinity;
   #decoder = new CaptionDecoder();
   #embedded = { text: "", endTime: 0 };
+  /** It is keyed by ID, in the order of the starts. */
+  #timedText = new Map<number, Pick<TimedText, "text" | "endTime">>();
 
   addPart({ data, timeOffset, isContinuous }: AppendedPart): void {
-    if (!isContinuous) this.#addReset(readTiming(data).decodeTime + timeOffset);
+    const { decodeTime } = readTiming(data);
+    if (!isContinuous) this.#addReset(decodeTime + timeOffset);
+    for (const { id, time, endTime, text } of readTimedText(data)) {
+      this.#addChange(Math.max(time, decodeTime) + timeOffset, () => this.#timedText.set(id, { text, endTime: endTime + timeOffset }));
+    }
     for (const { time, bytes } of readCaptionData(data)) {
       this.#addChange(time + timeOffset, () => (this.#embedded = { text: this.#decoder.decodePairs(bytes), endTime: time + timeOffset + maxIdleSeconds }));
     }
@@ -31,14 +37,15 @@ export class CaptionTrack {
   advanceTo(time: number): string[] {
     this.#time = Math.max(this.#time, time + roundingSeconds);
     while (this.#changes[0]?.time <= this.#time) this.#changes.shift()!.applyChange();
-    const texts = [this.#embedded].filter(({ text, endTime }) => text && endTime > this.#time).map(({ text }) => text);
+    for (const [id, { endTime }] of this.#timedText) if (endTime <= this.#time) this.#timedText.delete(id);
+    const texts = [this.#embedded, ...this.#timedText.values()].filter(({ text, endTime }) => text && endTime > this.#time).map(({ text }) => text);
     this.hasCaptions ||= texts.length > 0;
     return texts;
   }
 
   #addReset(time: number): void {
     this.#changes = this.#changes.filter((change) => change.time < time);
-    this.#addChange(time, () => ([this.#decoder, this.#embedded.text] = [new CaptionDecoder(), ""]));
+    this.#addChange(time, () => ([this.#decoder, this.#embedded.text, this.#timedText] = [new CaptionDecoder(), "", new Map()]));
   }
 
   #addChange(time: number, applyChange: () => void): void {

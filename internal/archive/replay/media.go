@@ -35,6 +35,9 @@ func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, r
 	if request.segmentName != getSegmentName(segment) && request.kind != kindInit {
 		return nil, errNotRecorded
 	}
+	if request.kind == kindCaptions {
+		return s.loadCaptions(ctx, recording.ID, segment)
+	}
 	selected := source{request.rung, segment.FindInitSection(request.rung), segment.FindExtent(request.rung)}
 	whole, err := s.loadSource(ctx, recording.ID, segment, selected, request.kind)
 	if err != nil {
@@ -64,11 +67,15 @@ func (s *Service) loadSource(ctx context.Context, id archive.RecordingID, segmen
 		if err == nil && (kind == kindInBandSegment || kind == kindInBandGap) {
 			body, err = addParameterSets(segment, selected.initSection, body)
 		}
-		if segment.IsMissing {
-			return buildFields(mediaType, finalLifetime), body, err
-		}
-		return buildFields(mediaType, mediaLifetime), body, err
+		return buildFields(mediaType, selectMediaLifetime(segment)), body, err
 	})
+}
+
+func selectMediaLifetime(segment *archive.Segment) int {
+	if segment.IsMissing {
+		return finalLifetime
+	}
+	return mediaLifetime
 }
 
 // readSegment returns the bytes of a source that has media, through the cache.

@@ -41,6 +41,7 @@ func (s *Service) buildMultivariant(ctx context.Context, recording *archive.Reco
 		return nil, err
 	}
 	playlist, query := hls.BuildMultivariantPlaylist(recording.Ladder, baseURLs...), request.formatQuery()
+	playlist.OmitsSubtitles = frontend.IsFFmpeg(request.UserAgent)
 	for index := range playlist.Variants {
 		playlist.Variants[index].URI += query
 	}
@@ -65,7 +66,7 @@ type playlistKey struct {
 }
 
 func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording, request *request) (*httpserver.Response, error) {
-	rung, err := findRung(recording, request.rung)
+	rung, err := findRendition(recording, request.rung)
 	if err != nil {
 		return nil, err
 	}
@@ -92,9 +93,12 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 			}
 			writer.appendSegment(segment)
 		}
-		cues, err := recording.SelectCues(ctx, writer.dates.startDate, writer.dates.endDate, isListedInPlaylist)
-		if err != nil {
-			return nil, nil, err
+		var cues []media.Cue
+		if rung.Name != hls.CaptionsName {
+			var err error
+			if cues, err = recording.SelectCues(ctx, writer.dates.startDate, writer.dates.endDate, isListedInPlaylist); err != nil {
+				return nil, nil, err
+			}
 		}
 		writer.appendTail(cues, listed.isFinal)
 		fields, body := encodeText(buildFields(hls.ContentType, selectLifetime(listed.isFinal)), writer.text, request.AcceptsGzip)
@@ -102,7 +106,7 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 	})
 }
 
-// playlistWriter renders the media playlist of one rung.
+// playlistWriter renders the media playlist of one rung, or of the captions.
 type playlistWriter struct {
 	rung media.Rung
 	// allowsInBand makes isInBand true from the first change of the init section.
@@ -149,8 +153,11 @@ func (w *playlistWriter) appendSegment(segment *archive.Segment) {
 		}
 		w.text = append(w.text, slices.Repeat([]byte("#EXT-X-DISCONTINUITY\n"), int(step))...)
 	}
-	selected := selectSource(segment, w.rung)
-	if w.previous == nil || !bytes.Equal(selected.initSection, w.initSection) {
+	selected, isCaptions := source{rung: w.rung.Name}, w.rung.Name == hls.CaptionsName
+	if !isCaptions {
+		selected = selectSource(segment, w.rung)
+	}
+	if !isCaptions && (w.previous == nil || !bytes.Equal(selected.initSection, w.initSection)) {
 		w.text = append(appendMediaName(append(w.text, `#EXT-X-MAP:URI="`...), kindInit, selected.rung, getSegmentName(segment)), "\"\n"...)
 		w.initSection, w.isInBand = selected.initSection, w.allowsInBand && w.previous != nil
 	}
@@ -159,7 +166,9 @@ func (w *playlistWriter) appendSegment(segment *archive.Segment) {
 		w.text = hls.AppendDateTag(w.text, w.impliedDate)
 	}
 	kind, inBandKind := kindSegment, kindInBandSegment
-	if selected.extent.Size == 0 {
+	if isCaptions {
+		kind = kindCaptions
+	} else if selected.extent.Size == 0 {
 		kind, inBandKind, w.text = kindGap, kindInBandGap, append(w.text, "#EXT-X-GAP\n"...)
 	}
 	if w.isInBand {

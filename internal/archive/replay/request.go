@@ -36,6 +36,7 @@ const (
 	kindGap                               // {rung}/gap-{segment}.m4s
 	kindInBandSegment                     // {rung}/in-band-{segment}.m4s
 	kindInBandGap                         // {rung}/in-band-gap-{segment}.m4s
+	kindCaptions                          // captions/{segment}.vtt
 )
 
 var fixedNames = map[string]resourceKind{
@@ -45,7 +46,7 @@ var fixedNames = map[string]resourceKind{
 // mediaNames has the text before and after the number in a file name.
 var mediaNames = [...]struct{ prefix, suffix string }{
 	kindSegment: {"", ".m4s"}, kindInit: {"init-", ".mp4"}, kindGap: {"gap-", ".m4s"},
-	kindInBandSegment: {"in-band-", ".m4s"}, kindInBandGap: {"in-band-gap-", ".m4s"},
+	kindInBandSegment: {"in-band-", ".m4s"}, kindInBandGap: {"in-band-gap-", ".m4s"}, kindCaptions: {"", hls.CaptionsSuffix},
 }
 
 var errUnknownPath = newRefusal(http.StatusNotFound, "unknown path: expected /replay/{channel}/{broadcast_id}/ and index.m3u8, clip.mp4 or thumbnail.jpg")
@@ -137,7 +138,7 @@ func (r *request) parseName() (isValid bool) {
 			r.duration, _ = strconv.ParseInt(durationText, 10, 64)
 		}
 		if string(appendMediaName(nil, r.kind, rung, r.segmentName)) == r.name {
-			return rung != ""
+			return rung != "" && (r.kind == kindCaptions) == (rung == hls.CaptionsName)
 		}
 	}
 	return false

@@ -4,17 +4,10 @@ import (
 	"context"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"vaselka/internal/archive"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/transport/httpserver"
-)
-
-// ffmpegUserAgent starts the User-Agent of ffmpeg, and mpvUserAgent that of a player which uses its HLS client.
-const (
-	ffmpegUserAgent = "Lavf"
-	mpvUserAgent    = "libmpv"
 )
 
 var errNoEdge = refusal{frontend.NewRetryLater(frontend.ReasonOverloaded, "no edge is available")}
@@ -91,7 +84,7 @@ func (s *Service) buildRoute(ctx context.Context, original frontend.ReplayReques
 	}
 	if request.kind == kindMultivariant {
 		// ffmpeg keeps the first init section of a playlist. It loads every listed playlist, and never moves to a backup.
-		if strings.HasPrefix(request.UserAgent, ffmpegUserAgent) || strings.HasPrefix(request.UserAgent, mpvUserAgent) {
+		if frontend.IsFFmpeg(request.UserAgent) {
 			request.isInBand, baseURLs = true, baseURLs[:1]
 		}
 		return s.buildMultivariant(ctx, recording, request, baseURLs)

@@ -14,7 +14,7 @@ type Scope string
 const (
 	// ScopeRead shows channels and nodes.
 	ScopeRead Scope = "read"
-	// ScopeCues lists, starts, updates and ends cues.
+	// ScopeCues lists, starts, updates and ends cues, and adds captions.
 	ScopeCues Scope = "cues"
 	// ScopePlayback issues playback tokens, and revokes viewers.
 	ScopePlayback Scope = "playback"

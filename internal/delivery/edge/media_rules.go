@@ -13,6 +13,9 @@ import (
 // Only a 404 needs further evidence.
 
 func (w *waiter) evaluatePart(current *snapshot, now time.Time) outcome {
+	if w.resource.Rung == hls.CaptionsName {
+		return w.evaluateCaptions(current)
+	}
 	index, isFound := current.findRecord(w.resource.Timeline, w.resource.Position)
 	if !isFound {
 		return w.evaluateMissingRecord(current, index)
@@ -55,6 +58,9 @@ func (w *waiter) evaluateInitSection(current *snapshot) outcome {
 }
 
 func (w *waiter) evaluateSegment(current *snapshot, now time.Time) outcome {
+	if w.resource.Rung == hls.CaptionsName {
+		return w.evaluateCaptions(current)
+	}
 	index, isFound := current.findRecord(w.resource.Timeline, w.resource.Position)
 	if !isFound {
 		return w.evaluateMissingRecord(current, index)
@@ -216,7 +222,7 @@ func (w *waiter) startMedia(isWhole bool) bool {
 	if w.refusal == nil {
 		return true
 	}
-	isPlayable := isWhole && w.resource.Kind != hls.ResourceInit && !w.resource.IsGap && w.stream.HasWindow(minPlayerWindow)
+	isPlayable := isWhole && w.resource.Kind != hls.ResourceInit && !w.resource.IsGap && w.resource.Rung != hls.CaptionsName && w.stream.HasWindow(minPlayerWindow)
 	return w.stream.IsCanceled() || w.viewer.StartMedia(isPlayable, time.Since(w.list.shard.edge.startTime))
 }
 

@@ -82,9 +82,9 @@ func newPlaylistSet(owner *channel, view fanout.View) *playlistSet {
 	return set
 }
 
-// hasPlaylist reports whether rung is in the ladder, or is empty.
+// hasPlaylist reports whether rung is in the ladder, is empty, or names the captions of a broadcast that has any.
 func (s *playlistSet) hasPlaylist(rung string) bool {
-	return rung == "" || s.last.Ladder.FindRung(rung) >= 0
+	return rung == "" || s.last.Ladder.FindRung(rung) >= 0 || rung == hls.CaptionsName && s.last.Ladder.GetCaptionLanguage() != ""
 }
 
 // isInStream reports whether the playlists belong to the given stream, or that is 0.

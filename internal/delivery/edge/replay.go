@@ -17,7 +17,7 @@ func (s *session) startReplayRequest(stream httpserver.Stream, request *httpserv
 		return frontend.NoArchiveResponse
 	}
 	if shared != nil {
-		shared.isMedia, shared.isReusable = slices.Contains([]string{".m4s", ".mp4", ".jpg"}, path.Ext(target.Resource)), true
+		shared.isMedia, shared.isReusable = slices.Contains([]string{".m4s", ".mp4", ".jpg", ".vtt"}, path.Ext(target.Resource)), true
 		shared.isMedia = shared.isMedia && path.Base(target.Resource) != frontend.ClipName
 	}
 	parsed, copied := frontend.NewReplayRequest(request, target, entry.ID), *request

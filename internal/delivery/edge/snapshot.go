@@ -35,6 +35,7 @@ type recordResponses struct {
 	payload                       *httpserver.SharedBuffer
 	parts, segments, initSections [media.MaxRungCount]atomic.Pointer[httpserver.Response]
 	gaps                          [media.MaxRungCount]atomic.Pointer[gapResponses]
+	captionPart, captionSegment   atomic.Pointer[httpserver.Response]
 }
 
 // newSnapshot carries over the responses of previous that are still valid.

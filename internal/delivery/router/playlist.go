@@ -32,8 +32,8 @@ type playlistKey struct {
 	edgeNames [maxPathwayCount]string
 	locations [maxPathwayCount]channelLocation
 	// steering is the zero value without content steering.
-	steering    steeringState
-	acceptsGzip bool
+	steering                    steeringState
+	acceptsGzip, omitsSubtitles bool
 }
 
 func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *httpserver.Response {
@@ -51,7 +51,7 @@ func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *ht
 	if len(edges) == 0 {
 		return noEdgeResponse
 	}
-	key := playlistKey{ladder: &ladder[0], streamID: streamID, acceptsGzip: request.acceptsGzip}
+	key := playlistKey{ladder: &ladder[0], streamID: streamID, acceptsGzip: request.acceptsGzip, omitsSubtitles: request.isFFmpeg}
 	if r.config.SteeringTTL > 0 && request.isSteered {
 		key.steering = r.describeSteering(&request, streamID)
 	}
@@ -92,6 +92,7 @@ func (r *Router) renderPlaylist(key *playlistKey, ladder media.Ladder, edges []t
 		directoryURLs[index] = key.locations[index].directoryURL
 	}
 	playlist := hls.BuildMultivariantPlaylist(ladder, directoryURLs...)
+	playlist.OmitsSubtitles = key.omitsSubtitles
 	for index := range playlist.Variants {
 		playlist.Variants[index].URI += key.locations[index*len(edges)/len(playlist.Variants)].formatQuery(hls.FormatStreamQuery(key.streamID))
 	}

@@ -44,8 +44,8 @@ type session struct {
 // playlistRequest is an authorized request for a multivariant playlist or its steering manifest.
 type playlistRequest struct {
 	frontend.Target
-	query                         url.Values
-	isTLS, acceptsGzip, isSteered bool
+	query                                   url.Values
+	isTLS, acceptsGzip, isSteered, isFFmpeg bool
 	// assignedEdges is nil unless the edges were selected with the watch page.
 	assignedEdges []topology.Node
 }
@@ -97,7 +97,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
 	edges := s.assignment.takeEdges(edgeSetKey{target.Channel, query.Get("location")}, request.LatestArrival)
 	isTLS := isClientOnTLS(request, config.IsBehindTLSProxy)
-	parsed := playlistRequest{target, query, isTLS, request.AcceptsEncoding("gzip"), shouldSteer(query, request), edges}
+	parsed := playlistRequest{target, query, isTLS, request.AcceptsEncoding("gzip"), shouldSteer(query, request), frontend.IsFFmpeg(request.UserAgent), edges}
 	if ladder := config.CachedLadder(target.Channel); len(ladder) > 0 {
 		s.recordPlayerReport(target.Channel, cmp.Or(request.CMCD, query.Get("CMCD")), request.LatestArrival)
 		return s.router.buildPlaylist(parsed, ladder)

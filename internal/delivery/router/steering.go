@@ -129,7 +129,8 @@ func (r *Router) buildSteeringManifest(request playlistRequest, ladder media.Lad
 			clone.URIReplacement.Host = baseURL.Hostname()
 		}
 		for _, variant := range hls.BuildMultivariantPlaylist(ladder, location.directoryURL).Variants {
-			clone.URIReplacement.VariantURIs[variant.Rung.Name] = variant.URI + location.formatQuery(hls.FormatStreamQuery(streamID))
+			variant.URI += location.formatQuery(hls.FormatStreamQuery(streamID))
+			clone.URIReplacement.VariantURIs[variant.Rung.Name], clone.URIReplacement.RenditionURIs = variant.URI, variant.ListCaptionURIs()
 		}
 		manifest.PathwayClones = append(manifest.PathwayClones, clone)
 	}

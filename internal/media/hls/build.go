@@ -41,6 +41,9 @@ func BuildCompactMediaPlaylist(records []*media.Record, rung string) *MediaPlayl
 }
 
 func buildMediaPlaylist(records []*media.Record, rung string, isCompact bool) *MediaPlaylist {
+	if rung == CaptionsName {
+		return buildCaptionsPlaylist(records, isCompact)
+	}
 	listed, _ := media.SelectListedRecords(records)
 	if len(listed) == 0 || listed[len(listed)-1].Ladder.FindRung(rung) < 0 {
 		return nil
@@ -208,6 +211,9 @@ func buildRenditionReports(last *media.Header, rung string) []RenditionReport {
 		if other.Name != rung {
 			reports = append(reports, RenditionReport{URI: other.Name + playlistSuffix, LastPart: GetLastListedPart(last)})
 		}
+	}
+	if rung != CaptionsName && last.Ladder.GetCaptionLanguage() != "" {
+		reports = append(reports, RenditionReport{URI: CaptionsName + playlistSuffix, LastPart: GetLastListedPart(last)})
 	}
 	return reports
 }

@@ -140,7 +140,9 @@ func (p *mediaParser) parseRenditionReport(attributes string) {
 			report.LastPart.Part = p.parseCount(value)
 		}
 	}
-	p.playlist.RenditionReports = append(p.playlist.RenditionReports, report)
+	if !strings.HasPrefix(report.URI, CaptionsName+playlistSuffix) { // Players count the rungs by their reports.
+		p.playlist.RenditionReports = append(p.playlist.RenditionReports, report)
+	}
 }
 
 // ParseMultivariantPlaylist parses a multivariant playlist. A rung's name is its URI's file name without ".m3u8".

@@ -37,7 +37,10 @@ type MediaPlaylist struct {
 	// PreloadHint is the URI of the next part. It is empty once the playlist has ended.
 	PreloadHint      string
 	RenditionReports []RenditionReport
-	IsEnded          bool
+	// MarksOldestPart renders the first listed part as independent. If no other part is, hls.js loads whole segments. With the parts of
+	// subtitles, it stops loading them for good in some sessions, whereas Shaka shows none without parts (journal/captions.md).
+	MarksOldestPart bool
+	IsEnded         bool
 	// SourceDelay, with millisecond precision, and IsSourceDelayMeasured are those of the newest part or gap. They are
 	// in a tag of our own, which stock players ignore (RFC 8216, section 6.3.1).
 	SourceDelay           time.Duration
@@ -109,7 +112,9 @@ func (p *MediaPlaylist) FindSegment(sequence uint64) *Segment {
 
 // MultivariantPlaylist lists a channel's rungs, once for each edge that serves them.
 type MultivariantPlaylist struct {
-	Variants []Variant
+	// OmitsSubtitles leaves out the WebVTT rendition that the rungs declare.
+	OmitsSubtitles bool
+	Variants       []Variant
 	// SteeringURI locates a SteeringManifest, or is empty. The first variant's pathway is the initial one.
 	SteeringURI string
 }

@@ -108,7 +108,8 @@ func (p *MediaPlaylist) appendSegment(text []byte, segment, previous *Segment) [
 	if !p.OmitsDates {
 		text = append(segment.Date.UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), dateLayout), '\n')
 	}
-	for _, part := range segment.Parts {
+	for index, part := range segment.Parts {
+		part.IsIndependent = part.IsIndependent || p.MarksOldestPart && index == 0 && len(previous.Parts) == 0
 		text = appendPart(text, part)
 	}
 	if !segment.IsComplete() {
@@ -162,7 +163,8 @@ func (p *MultivariantPlaylist) Render() []byte {
 	if hasCaptions {
 		text = append(text, `#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="captions",NAME="Captions",INSTREAM-ID="CC1",AUTOSELECT=YES`+"\n"...)
 	}
-	for _, variant := range p.Variants {
+	text, subtitleGroupIDs := p.appendSubtitleGroups(text)
+	for index, variant := range p.Variants {
 		rung := variant.Rung
 		text = fmt.Appendf(text, `#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,RESOLUTION=%dx%d,CODECS="%s"`,
 			rung.Bitrate*peakBitratePercent/100, rung.Bitrate, rung.Width, rung.Height, rung.Codecs)
@@ -171,6 +173,9 @@ func (p *MultivariantPlaylist) Render() []byte {
 		}
 		if hasCaptions {
 			text = append(text, `,CLOSED-CAPTIONS="captions"`...)
+		}
+		if subtitleGroupIDs != nil {
+			text = appendStrings(text, `,SUBTITLES="`, subtitleGroupIDs[index], `"`)
 		}
 		if variant.PathwayID != "" {
 			text = appendStrings(text, `,PATHWAY-ID="`, variant.PathwayID, `",STABLE-VARIANT-ID="`, rung.Name, `"`)

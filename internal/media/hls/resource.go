@@ -35,7 +35,7 @@ func FormatStreamQuery(id media.StreamID) string {
 // ResourceKind is the type of a Resource.
 type ResourceKind uint8
 
-// The resources of a channel, with their names.
+// The resources of a channel, with their names. With the rung CaptionsName, segments and parts end in .vtt.
 const (
 	ResourceMultivariant ResourceKind = iota // index.m3u8
 	ResourcePlaylist                         // {rung}.m3u8
@@ -79,7 +79,14 @@ func (r Resource) AppendName(buffer []byte) []byte {
 	if r.Kind == ResourcePart {
 		buffer = strconv.AppendInt(append(buffer, '.'), int64(r.Position.Part), 10)
 	}
-	return append(buffer, mediaSuffix...)
+	return append(buffer, selectMediaSuffix(r.Rung)...)
+}
+
+func selectMediaSuffix(rung string) string {
+	if rung == CaptionsName {
+		return CaptionsSuffix
+	}
+	return mediaSuffix
 }
 
 // ParseResource parses a name below /live/{channel}/ without allocating. It accepts only the spelling that
@@ -95,19 +102,22 @@ func ParseResource(name string) (Resource, bool) {
 	}
 	rung, fileName, _ := strings.Cut(remainder, "/")
 	timeline, isTimelineValid := parseHexID(timelineText)
-	resource, isFileNameValid := parseFileName(fileName)
+	resource, isFileNameValid := parseFileName(fileName, selectMediaSuffix(rung))
+	if rung == CaptionsName && (resource.IsGap || resource.Kind == ResourceInit) {
+		return resource, false
+	}
 	resource.Timeline, resource.Rung = media.TimelineID(timeline), rung
 	return resource, isTimelineValid && isFileNameValid && rung != ""
 }
 
-func parseFileName(fileName string) (Resource, bool) {
+func parseFileName(fileName, suffix string) (Resource, bool) {
 	if remainder, isInit := strings.CutPrefix(fileName, initPrefix); isInit {
 		idText, hasSuffix := strings.CutSuffix(remainder, initSuffix)
 		id, isValid := parseHexID(idText)
 		return Resource{Kind: ResourceInit, InitID: id}, hasSuffix && isValid
 	}
 	fileName, isGap := strings.CutPrefix(fileName, gapPrefix)
-	numbers, hasSuffix := strings.CutSuffix(fileName, mediaSuffix)
+	numbers, hasSuffix := strings.CutSuffix(fileName, suffix)
 	sequenceText, partText, isPart := strings.Cut(numbers, ".")
 	sequence, isSequenceValid := parseCanonicalDecimal(sequenceText, 64)
 	if !isPart {

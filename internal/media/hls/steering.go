@@ -21,6 +21,7 @@ type PathwayClone struct {
 		Host       string   `json:"HOST"`
 		Parameters struct{} `json:"PARAMS"`
 		// VariantURIs is keyed by rung name. Unlike HOST, it can change the port.
-		VariantURIs map[string]string `json:"PER-VARIANT-URIS"`
+		VariantURIs   map[string]string `json:"PER-VARIANT-URIS"`
+		RenditionURIs map[string]string `json:"PER-RENDITION-URIS,omitempty"`
 	} `json:"URI-REPLACEMENT"`
 }

@@ -58,15 +58,15 @@ func buildLadder(previous, tracks media.Ladder) (ladder media.Ladder, renditions
 		}
 		names[nearest] = append(names[nearest], rung.Name)
 	}
-	hasCaptions := slices.ContainsFunc(previous, func(rung media.Rung) bool { return rung.HasCaptions })
 	for index, rung := range tracks {
-		if rung.HasCaptions = hasCaptions; names[index] == nil {
+		if rung.HasCaptions, rung.CaptionLanguage = false, ""; names[index] == nil {
 			names[index] = []string{rung.Name}
 		}
 		for _, rung.Name = range names[index] {
 			ladder, renditions = append(ladder, rung), append(renditions, rendition{trackIndex: index})
 		}
 	}
+	ladder.InheritCaptions(previous)
 	return ladder, renditions
 }
 

@@ -92,6 +92,7 @@ type Packager struct {
 	unlistedDuration int64
 	recentCues       CueHistory
 	pendingCues      []pendingCue
+	pendingCaptions  []pendingCaption
 	outputs          []Output
 	commandHistory
 	// earlierDroppedCount counts the video frames that earlier sessions dropped.
@@ -277,6 +278,9 @@ func (p *Packager) TakeOutputs() []Output {
 // emitRecord completes a record with the fields that every kind has, and queues it.
 func (p *Packager) emitRecord(record *media.Record, progress Progress, now time.Time) {
 	s := p.session
+	if record.Kind != media.KindPart { // A part has its captions in its payload too.
+		record.Captions = p.takeCaptions(&record.Header)
+	}
 	record.TargetDuration, record.Ladder = p.targetDuration(), s.ladder
 	record.InitID = s.initID
 	if record.Part > 0 {

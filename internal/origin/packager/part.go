@@ -94,6 +94,8 @@ func (p *Packager) buildPayload(header media.Header, timeOffset int64, cut cut) 
 	s := p.session
 	leader, audio := s.findLeader(), s.takeAudio(cut.endTime)
 	record := &media.Record{Header: header}
+	record.Captions = p.takeCaptions(&header)
+	captionBoxes := buildCaptionBoxes(record)
 	var video [media.MaxRungCount][]media.Frame
 	for index := range s.rungs {
 		rung, count := &s.rungs[index], cut.frameCount
@@ -116,7 +118,8 @@ func (p *Packager) buildPayload(header media.Header, timeOffset int64, cut cut) 
 		}
 		if frames := video[rendition.trackIndex]; len(frames) > 0 {
 			fragment := fmp4.Fragment{SequenceNumber: fmp4.CalculateSequenceNumber(header.Position), TimeOffset: timeOffset, Video: frames, Audio: audio}
-			p.payloadSlices, record.Parts[index].Size = fragment.AppendSlices(p.payloadSlices)
+			p.payloadSlices, record.Parts[index].Size = fragment.AppendSlices(append(p.payloadSlices, captionBoxes))
+			record.Parts[index].Size += len(captionBoxes)
 			record.Parts[index].IsIndependent = frames[0].IsKeyframe
 			s.measurePart(index, &fragment)
 		}

@@ -121,7 +121,7 @@ function parsePlaylistTag(playlist: MediaPlaylist, tag: string, value: string): 
       playlist.hasDeltaUpdates = "CAN-SKIP-UNTIL" in parseAttributes(value);
       break;
     case "#EXT-X-RENDITION-REPORT":
-      playlist.rungCount++;
+      if (!value.includes('"captions.m3u8')) playlist.rungCount++;
       break;
     case "#EXT-X-VASELKA-LADDER-CHANGE":
       playlist.ladderChangeSequence = parseCount(value);

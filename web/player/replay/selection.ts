@@ -37,15 +37,17 @@ export function selectRung(segment: RecordedSegment, rungs: RecordedRung[], cond
   return usable.findLast(isAffordable) ?? usable[0];
 }
 
-/** Returns a function that takes the chunks of a segment, and passes on each part, which is a moof box and an mdat box, once it is complete. */
+/** Returns a function that takes the chunks of a segment, and passes on each part, which ends with an mdat box, once it is complete. */
 export function createPartSplitter(size: number, handlePart: (part: Uint8Array<ArrayBuffer>) => void): (chunk: Uint8Array) => void {
-  const [data, boxHeaderSize] = [new Uint8Array(size), 8];
+  const [data, boxHeaderSize, mediaDataType] = [new Uint8Array(size), 8, 0x6d646174];
   const view = new DataView(data.buffer);
-  let [start, end] = [0, 0];
+  let [start, boxStart, end] = [0, 0, 0];
   const findBoxEnd = (offset: number) => (offset + boxHeaderSize <= end ? offset + Math.max(view.getUint32(offset), boxHeaderSize) : Infinity);
   return (chunk) => {
     data.set(chunk, end);
     end += chunk.length;
-    for (let partEnd; (partEnd = findBoxEnd(findBoxEnd(start))) <= end; start = partEnd) handlePart(data.subarray(start, partEnd));
+    for (let boxEnd; (boxEnd = findBoxEnd(boxStart)) <= end; boxStart = boxEnd) {
+      if (view.getUint32(boxStart + 4) === mediaDataType) handlePart(data.subarray(start, (start = boxEnd)));
+    }
   };
 }

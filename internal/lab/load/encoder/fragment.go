@@ -100,6 +100,12 @@ func visitSamples(data []byte, visit func(sample) error) error {
 		var fragment, movie [2][]byte
 		var track [3][]byte
 		var err error
+		if len(data) >= boxHeaderSize && string(data[4:boxHeaderSize]) == "emsg" { // A caption.
+			if _, data, err = cutBox(data, "emsg"); err != nil {
+				return err
+			}
+			continue
+		}
 		if data, err = cutBoxes(data, fragment[:], "moof", "mdat"); err != nil {
 			return err
 		}

@@ -1,0 +1,123 @@
+//go:build e2e
+
+package replay
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/e2e/harness"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/node/launcher"
+)
+
+const unsafeText = "<b>1 --> 2 &amp; \"3\"</b>\nمرحبا 你好 👋🏽"
+
+// subtitlePlayers turn the subtitles of url on. Their describeFrame returns the text that they display.
+var subtitlePlayers = []stockPlayer{
+	{"hls.js", stockPlayers[0].scriptPath, `const player = new Hls(); player.loadSource(url); player.attachMedia(video);
+		player.on(Hls.Events.SUBTITLE_TRACKS_UPDATED, () => setTimeout(() => (player.subtitleTrack = 0)));
+		globalThis.describeFrame = () => [...video.textTracks].flatMap((track) => [...(track.activeCues ?? [])]).map((cue) => cue.getCueAsHTML().textContent).join("|")`},
+	{"Shaka", stockPlayers[1].scriptPath, `const container = document.body.appendChild(document.createElement("div"));
+		const player = new shaka.Player(null, container); await player.attach(video); await player.load(url); player.selectTextTrack(player.getTextTracks()[0]);
+		globalThis.describeFrame = () => container.innerText.trim()`},
+}
+
+const timedTextFrameCount = frameRate
+
+// sendCaptionsUntilSeen repeats a caption of 1 s every 2 s, because a busy browser may skip any one.
+func sendCaptionsUntilSeen(t *testing.T, cluster *launcher.Cluster, page browser.Page) (captions []admin.Caption) {
+	t.Helper()
+	var sendTime time.Time
+	harness.WaitUntil(t, "the caption in the player", func() bool {
+		if time.Since(sendTime) > 2*time.Second && (captions == nil || time.Since(captions[len(captions)-1].EndDate) > time.Second) {
+			caption, err := cluster.Admin.CreateCaption(t.Context(), "shop", admin.CreateCaptionRequest{Text: unsafeText, DurationSeconds: new(1.0)})
+			require.NoError(t, err)
+			captions, sendTime = append(captions, caption), time.Now()
+		}
+		return harness.EvaluateScript[bool](t, page, fmt.Sprintf("globalThis.describeFrame?.() === %q", unsafeText))
+	})
+	return captions
+}
+
+// checkTimedTextFrames compares the frames that have unsafeText with those at the captions' dates. B-frames delay a picture by two.
+// With isComplete, it also requires the text on each of those frames.
+func checkTimedTextFrames(t *testing.T, frames []captionedFrame, firstIndexes []int, isComplete bool) {
+	t.Helper()
+	const tolerance, counterPeriod = 3, captionPeriod * captionPeriod
+	for _, frame := range frames {
+		isWithin := func(margin int) bool {
+			return slices.ContainsFunc(firstIndexes, func(first int) bool {
+				return (frame.Index-first+margin+counterPeriod)%counterPeriod < timedTextFrameCount+2*margin
+			})
+		}
+		if hasText := frame.Text == unsafeText; hasText && !isWithin(tolerance) || isComplete && !hasText && isWithin(-tolerance) {
+			assert.Failf(t, "wrong caption", "frame %d has %q, and captions start at %v", frame.Index, frame.Text, firstIndexes)
+		}
+	}
+}
+
+func TestTimedTextReachesThePageAndStockPlayersLiveAndInReplay(t *testing.T) {
+	t.Parallel()
+	cluster := startCounterShow(t, slices.Clone)
+	liveURL, replayURL := cluster.PlaybackURL+"/live/shop/", cluster.PlaybackURL+"/replay/shop/latest/"
+	page := harness.OpenWatchPage(t, cluster, "shop")
+	runScript(t, page, observeFramesScript+describeCaptionsScript)
+	harness.WaitForLivePicture(t, page)
+	assert.False(t, harness.EvaluateScript[bool](t, page, `performance.getEntriesByType("resource").some(({ name }) => name.includes("captions"))`),
+		"a viewer of a show without captions loads nothing for them")
+	assert.Contains(t, harness.RunChannelCommand(t, cluster, "caption", "shop", "Olá", "--duration", "200ms", "--language", "pt-br"), "pt-BR")
+	captions := sendCaptionsUntilSeen(t, cluster, page)
+	liveFrames := harness.EvaluateScript[[]captionedFrame](t, page, "(playback.setPaused(true), shown)")
+
+	var firstIndexes []int
+	for _, caption := range captions {
+		thumbnailURL := replayURL + "thumbnail.jpg?date=" + caption.StartDate.Format(time.RFC3339Nano)
+		harness.WaitForAnswer(t, thumbnailURL, http.StatusOK, "")
+		_, image := harness.FetchURL(t, thumbnailURL)
+		firstIndexes = append(firstIndexes, decodeIndexes(t, "-f jpeg_pipe -i -", []byte(image))...)
+	}
+	checkTimedTextFrames(t, liveFrames, firstIndexes, false)
+	runScript(t, page, fmt.Sprintf("playback.seek(%d)", captions[0].StartDate.UnixMilli()+400))
+	harness.WaitForScript(t, page, `playback.state === "replay" && describeFrame() && (shown = [])`)
+	harness.WaitForScript(t, page, `shown.some(({ text }) => !text) && (playback.setPaused(true), true)`)
+	checkTimedTextFrames(t, harness.EvaluateScript[[]captionedFrame](t, page, "shown"), firstIndexes, true)
+
+	harness.WaitUntil(t, "the subtitles in index.m3u8", func() bool {
+		_, text := harness.FetchURL(t, liveURL+"index.m3u8")
+		return strings.Contains(text, `LANGUAGE="pt-BR"`)
+	})
+	for _, player := range subtitlePlayers {
+		t.Run(player.name+" live", func(t *testing.T) { sendCaptionsUntilSeen(t, cluster, player.openPage(t, liveURL+"index.m3u8")) })
+		t.Run(player.name+" replay", func(t *testing.T) {
+			page := player.openPage(t, fmt.Sprint(replayURL, "index.m3u8?start_date=", captions[0].StartDate.Add(-time.Second).Format(time.RFC3339Nano),
+				"&end_date=", captions[0].EndDate.Format(time.RFC3339Nano)))
+			runScript(t, page, "video.loop = true") // A busy player may pass the caption before it has the text.
+			harness.WaitForScript(t, page, fmt.Sprintf("shown.some(({ text }) => text === %q)", unsafeText))
+		})
+	}
+
+	for _, directoryURL := range []string{liveURL, replayURL} {
+		log := harness.RunProgram(t, "sh", "-c", `ffmpeg -nostdin -v warning -i "$0" -t 1 -f null - 2>&1`, directoryURL+"index.m3u8")
+		assert.NotContains(t, log, "subtitle", "ffmpeg gets none")
+	}
+
+	_, text := harness.FetchURL(t, replayURL+"index.m3u8")
+	directoryURL := regexp.MustCompile(`URI="(.*)captions\.m3u8`).FindStringSubmatch(text)[1]
+	harness.WaitForAnswer(t, directoryURL+"captions/0.vtt", http.StatusOK, "")
+	edgeURL, _, _ := strings.Cut(directoryURL, "/replay/")
+	harness.RunChannelCommand(t, cluster, "set", "shop", "--suspended")
+	for _, url := range []string{directoryURL + "captions/0.vtt", edgeURL + "/live/shop/captions.m3u8"} {
+		harness.WaitForAnswer(t, url, http.StatusForbidden, "channel-suspended")
+	}
+	assert.Contains(t, harness.RunFailingVaselka(t, harness.BuildAdminArguments(cluster, "channel", "caption", "shop", "Bye")...), "is not broadcasting")
+}

@@ -1,0 +1,35 @@
+package origin
+
+import (
+	"errors"
+	"fmt"
+
+	"vaselka/internal/origin/packager"
+)
+
+// A caption has no webhook and no write to etcd, but adds to the parts of every viewer.
+const (
+	captionsPerSecond = 5
+	captionBurst      = 32
+)
+
+// runCaptionRequest waits until the record that decides the request is committed, which also proves that this origin is the writer.
+func (b *broadcast) runCaptionRequest(request CueRequest) (CueAnswer, error) {
+	var result *packager.CaptionResult
+	submit := func() (err error) {
+		switch err := b.checkAddressee(request); {
+		case err != nil:
+			return err
+		case b.isSuspended:
+			return errors.New(errSuspended.Message) // No record would decide the request.
+		case !b.packager.HasCaption(request.Caption.ID) && !b.cueLimiters.captions.AllowN(b.time(), 1):
+			return fmt.Errorf("%w: the limit is %d per second, in bursts of %d", packager.ErrTooManyCaptions, captionsPerSecond, captionBurst)
+		}
+		result, err = b.packager.AddCaption(*request.Caption)
+		return err
+	}
+	if err := b.callAndWait(submit, func() bool { return result.IsDecided && b.isCommitted(result.Position) }); err != nil {
+		return CueAnswer{}, err
+	}
+	return CueAnswer{Caption: &result.Accepted, BroadcastID: b.getBroadcastID()}, result.Err
+}

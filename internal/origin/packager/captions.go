@@ -1,0 +1,166 @@
+package packager
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/fmp4"
+)
+
+// The refusals of a CaptionCommand wrap these errors.
+var (
+	ErrTooManyCaptions  = errors.New("too many captions")
+	ErrCaptionDateRange = errors.New("caption is out of range")
+	ErrCaptionConflict  = errors.New("caption conflict")
+)
+
+const (
+	// maxCaptionCount and maxCaptionTextSize bound the captions that run or are still to start, which every record carries.
+	maxCaptionCount    = 32
+	maxCaptionTextSize = 4 << 10
+	// maxCaptionDateOffset bounds the distance of a start date from the present. It refuses a date with the wrong time zone.
+	maxCaptionDateOffset = time.Minute
+)
+
+// CaptionCommand adds a caption. One without a StartDate, or with one that has passed, starts with the next record.
+type CaptionCommand struct {
+	media.Caption
+	// Language is a BCP 47 tag, or empty for that of the broadcast's earlier captions.
+	Language string `json:"language,omitempty"`
+}
+
+// Validate checks the text, the duration and the language.
+func (c *CaptionCommand) Validate() error {
+	return cmp.Or(c.Caption.Validate(), media.ValidateLanguage(cmp.Or(c.Language, media.UnknownLanguage)))
+}
+
+// CaptionResult is the outcome of a CaptionCommand. The Packager fills it in when it emits the next record.
+type CaptionResult struct {
+	// IsDecided reports that the other fields are set. They hold once the record at Position is committed.
+	IsDecided bool
+	Position  media.Position
+	// Accepted is the command with its actual start date and language.
+	Accepted CaptionCommand
+	Err      error
+}
+
+type pendingCaption struct {
+	command CaptionCommand
+	result  *CaptionResult
+}
+
+func findCaption(captions []media.Caption, id uint64) int {
+	return slices.IndexFunc(captions, func(caption media.Caption) bool { return caption.ID == id })
+}
+
+func (p *Packager) findPendingCaption(id uint64) int {
+	return slices.IndexFunc(p.pendingCaptions, func(pending pendingCaption) bool { return pending.command.ID == id })
+}
+
+// HasCaption reports whether the newest record, which must exist, or a pending command has the caption with the given ID.
+func (p *Packager) HasCaption(id uint64) bool {
+	return findCaption(p.last.Captions, id) >= 0 || p.findPendingCaption(id) >= 0
+}
+
+// AddCaption queues a command for the next record. A repetition has no effect until media.Retention after the caption's end.
+func (p *Packager) AddCaption(command CaptionCommand) (*CaptionResult, error) {
+	if index := p.findPendingCaption(command.ID); index >= 0 {
+		return p.pendingCaptions[index].result, nil
+	}
+	if err := command.Validate(); err != nil {
+		return nil, err
+	}
+	result := new(CaptionResult)
+	p.pendingCaptions = append(p.pendingCaptions, pendingCaption{command, result})
+	return result, nil
+}
+
+// takeCaptions returns the captions of header, which has its times: those of the previous record, and the pending ones.
+func (p *Packager) takeCaptions(header *media.Header) (captions []media.Caption) {
+	if p.last != nil {
+		// The session's ladder may be older than the previous record.
+		p.declareCaptionLanguage(p.last.Ladder.GetCaptionLanguage())
+		for _, caption := range p.last.Captions {
+			age := media.TicksToDuration(header.MediaTime - caption.GetEndTime())
+			if caption.HasStarted && age >= 0 {
+				caption.Text = ""
+			}
+			if !caption.HasStarted || age < media.Retention {
+				captions = append(captions, caption)
+			}
+		}
+	}
+	for _, pending := range p.pendingCaptions {
+		accepted, err := pending.command, error(nil)
+		if index := findCaption(captions, accepted.ID); index >= 0 {
+			accepted.StartDate = captions[index].StartDate
+		} else if err = p.checkCaption(&accepted, captions, header); err == nil {
+			accepted.StartDate = selectLaterTime(accepted.StartDate, header.CaptureDate).Truncate(time.Millisecond)
+			captions = append(captions, accepted.Caption)
+			p.declareCaptionLanguage(cmp.Or(accepted.Language, p.session.ladder.GetCaptionLanguage(), media.UnknownLanguage))
+		}
+		accepted.Language = p.session.ladder.GetCaptionLanguage()
+		*pending.result = CaptionResult{IsDecided: true, Position: header.Position, Accepted: accepted, Err: err}
+	}
+	p.pendingCaptions = nil
+	startCaptions(captions, header)
+	return captions
+}
+
+// startCaptions gives their media times to the captions whose dates header reaches, and sorts them before those that still wait.
+func startCaptions(captions []media.Caption, header *media.Header) {
+	for index := range captions {
+		caption := &captions[index]
+		if offset := media.DurationToTicks(caption.StartDate.Sub(header.CaptureDate)); !caption.HasStarted && offset < header.Duration {
+			caption.MediaTime, caption.HasStarted = header.MediaTime+max(offset, 0), true
+		}
+	}
+	getOrder := func(caption media.Caption) int64 {
+		if caption.HasStarted {
+			return caption.MediaTime
+		}
+		return media.MaxDecodeTime
+	}
+	slices.SortStableFunc(captions, func(a, b media.Caption) int { return cmp.Compare(getOrder(a), getOrder(b)) })
+}
+
+func (p *Packager) checkCaption(command *CaptionCommand, captions []media.Caption, header *media.Header) error {
+	count, size := 1, len(command.Text)
+	for _, caption := range captions {
+		count, size = count+min(len(caption.Text), 1), size+len(caption.Text)
+	}
+	switch language := cmp.Or(p.session.ladder.GetCaptionLanguage(), media.UnknownLanguage); {
+	case header.Kind == media.KindEnd:
+		return fmt.Errorf("%w: the broadcast has ended", ErrCaptionConflict)
+	case command.Language != "" && language != media.UnknownLanguage && command.Language != language:
+		return fmt.Errorf("%w: language is %q, expected %q, which the broadcast's earlier captions have", ErrCaptionConflict, command.Language, language)
+	case !command.StartDate.IsZero() && command.StartDate.Sub(header.CaptureDate).Abs() > maxCaptionDateOffset:
+		return fmt.Errorf("%w: start_date is %s, expected a date within %v of the next frame's, %s", ErrCaptionDateRange,
+			command.StartDate.UTC().Format(time.RFC3339), maxCaptionDateOffset, header.CaptureDate.UTC().Format(time.RFC3339))
+	case count > maxCaptionCount || size > maxCaptionTextSize:
+		return fmt.Errorf("%w: %d captions with %d bytes would run or wait for their start, limits %d and %d", ErrTooManyCaptions, count, size, maxCaptionCount, maxCaptionTextSize)
+	}
+	return nil
+}
+
+func (p *Packager) declareCaptionLanguage(language string) {
+	if s := p.session; language != "" && language != s.ladder.GetCaptionLanguage() {
+		s.ladder = slices.Clone(s.ladder) // Headers share the old one.
+		s.ladder.InheritCaptions(media.Ladder{{CaptionLanguage: language}})
+	}
+}
+
+// buildCaptionBoxes returns what precedes each rung's fragment: the captions that start in the part and, for a viewer who
+// joins there, all that run at the start of a segment.
+func buildCaptionBoxes(record *media.Record) (boxes []byte) {
+	for _, caption := range media.ListDisplayedCaptions(record) {
+		if record.Part == 0 || caption.MediaTime >= record.MediaTime {
+			boxes = fmp4.AppendCaption(boxes, &caption)
+		}
+	}
+	return boxes
+}

@@ -1,0 +1,130 @@
+package packager_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/fmp4"
+	"vaselka/internal/origin/packager"
+)
+
+func newCaption(id uint64, text string, duration time.Duration) packager.CaptionCommand {
+	return packager.CaptionCommand{Caption: media.Caption{ID: id, Text: text, Duration: duration}}
+}
+
+// runCaption returns once a record has decided the command.
+func (s *simulator) runCaption(command packager.CaptionCommand) *packager.CaptionResult {
+	result, err := s.packager.AddCaption(command)
+	require.NoError(s.t, err)
+	for !result.IsDecided {
+		s.step()
+	}
+	return result
+}
+
+func startCaptionedShow(t *testing.T) *simulator {
+	s := newSimulator(t, getDefaultSettings())
+	s.runFor(2500 * time.Millisecond)
+	return s
+}
+
+func TestCaptionRunsOnceThroughTakeoversAndRepetitions(t *testing.T) {
+	s := startCaptionedShow(t)
+	firstIndex, command := len(s.outputs), newCaption(1, "Linen", 2*time.Second)
+	accepted := s.runCaption(command).Accepted
+	first := s.lastRecord()
+	require.Equal(t, first.CaptureDate.Truncate(time.Millisecond), accepted.StartDate)
+	for range 15 {
+		s.takeOver()
+		require.Equal(t, accepted, s.runCaption(command).Accepted)
+		s.runFor(time.Second)
+	}
+	require.Empty(t, s.lastRecord().Captions, "a caption that ended over %v ago", media.Retention)
+	expected := command.Caption
+	expected.MediaTime = first.MediaTime
+	box := fmp4.AppendCaption(nil, &expected)
+	for index, output := range s.outputs[firstIndex:] {
+		record := output.Record
+		isRunning := record.MediaTime < expected.GetEndTime()
+		require.Equal(t, isRunning, len(media.ListDisplayedCaptions(record)) == 1, "record %v", record.Position)
+		require.Equal(t, media.UnknownLanguage, record.Ladder.GetCaptionLanguage())
+		require.NoError(t, record.VerifyPayload())
+		for rungIndex := range record.Ladder {
+			require.Equal(t, isRunning && (index == 0 || record.Part == 0), bytes.HasPrefix(record.PartPayload(rungIndex), box), "record %v", record.Position)
+			video, _ := s.readPart(firstIndex+index, rungIndex)
+			require.NotEmpty(t, video)
+		}
+	}
+}
+
+func TestCaptionStartsAtItsDateOrWithTheNextRecord(t *testing.T) {
+	s := startCaptionedShow(t)
+	reference := s.lastRecord()
+	future, past := newCaption(1, "future", 5*time.Second), newCaption(2, "past", 5*time.Second)
+	future.StartDate, past.StartDate = reference.CaptureDate.Add(2100*time.Millisecond).Truncate(time.Millisecond), reference.CaptureDate.Add(-10*time.Second)
+	require.Equal(t, future.StartDate, s.runCaption(future).Accepted.StartDate)
+	require.Empty(t, media.ListDisplayedCaptions(s.lastRecord()))
+	require.True(t, s.runCaption(past).Accepted.StartDate.After(reference.CaptureDate))
+	s.takeOver()
+	s.runFor(3 * time.Second)
+	displayed := media.ListDisplayedCaptions(s.lastRecord())
+	require.Equal(t, []string{"past", "future"}, []string{displayed[0].Text, displayed[1].Text})
+	require.InDelta(t, 2.1*media.Timescale, displayed[1].MediaTime-reference.MediaTime, media.Timescale/1000)
+}
+
+func TestCaptionLanguageOutlastsASessionThatStartsWhileItIsPending(t *testing.T) {
+	s := startCaptionedShow(t)
+	s.step()
+	command := newCaption(1, "Linho", time.Second)
+	command.Language = "pt-BR"
+	result, err := s.packager.AddCaption(command)
+	require.NoError(t, err)
+	s.startSession(getDefaultSettings())
+	require.True(t, result.IsDecided, "the previous session's last part")
+	s.runFor(2 * time.Second)
+	for _, rung := range s.lastRecord().Ladder {
+		require.Equal(t, "pt-BR", rung.CaptionLanguage)
+	}
+	require.Equal(t, "pt-BR", s.runCaption(newCaption(2, "Seda", time.Second)).Accepted.Language)
+	command.ID, command.Language = 3, "en"
+	require.ErrorIs(t, s.runCaption(command).Err, packager.ErrCaptionConflict)
+}
+
+func TestCaptionLimits(t *testing.T) {
+	for text, limit := range map[string]uint64{"a": 32, strings.Repeat("a", media.MaxCaptionTextSize): 8} {
+		s := startCaptionedShow(t)
+		for id := range limit {
+			require.NoError(t, s.runCaption(newCaption(id, text, 10*time.Second)).Err)
+		}
+		require.ErrorIs(t, s.runCaption(newCaption(limit, text, time.Second)).Err, packager.ErrTooManyCaptions)
+		require.NoError(t, s.runCaption(newCaption(0, text, 10*time.Second)).Err, "a repetition")
+		s.runFor(10 * time.Second)
+		require.NoError(t, s.runCaption(newCaption(limit, text, time.Second)).Err)
+	}
+	s, command := startCaptionedShow(t), newCaption(1, "a", time.Second)
+	for _, offset := range []time.Duration{-time.Hour, 2 * time.Minute} {
+		command.StartDate = s.now.Add(offset)
+		require.ErrorIs(t, s.runCaption(command).Err, packager.ErrCaptionDateRange)
+	}
+	require.Empty(t, s.lastRecord().Ladder.GetCaptionLanguage(), "refused captions declare nothing")
+}
+
+func TestCaptionIsDecidedByAGapAndRefusedByTheEnd(t *testing.T) {
+	s := startCaptionedShow(t)
+	s.pauseEncoder(3 * time.Second)
+	inGap, err := s.packager.AddCaption(newCaption(1, "Back soon", 5*time.Second))
+	require.NoError(t, err)
+	s.pauseEncoder(2 * time.Second)
+	require.True(t, inGap.IsDecided)
+	require.Equal(t, media.KindGap, s.lastRecord().Kind)
+	require.Len(t, media.ListDisplayedCaptions(s.lastRecord()), 1)
+	atEnd, err := s.packager.AddCaption(newCaption(2, "Bye", time.Second))
+	require.NoError(t, err)
+	s.packager.End(s.now)
+	require.ErrorIs(t, atEnd.Err, packager.ErrCaptionConflict)
+}

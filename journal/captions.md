@@ -1,0 +1,45 @@
+# Captions
+
+## The problem
+
+CEA-608 reached every part and was declared, but the watch page showed nothing, and a backend had no way to send text. CEA-608 cannot be that way: it has only Latin letters, and 60 of them a second.
+A check of the existing declaration found a bug: a recording kept each rung's description from its highest bitrate, so captions that began later were not declared in the replay.
+
+## How the page gets captions
+
+| Option | Cost | Result |
+|---|---|---|
+| A cue for each caption | Every caption is a write to etcd and a webhook, and replaces the one-tag answer by a playlist for all viewers. Cues start at most twice a second. | Not built |
+| The page loads the WebVTT rendition | Twice the requests for each viewer with captions, with their own failover, tokens and CDN rules | Not built |
+| An `emsg` box before the part's fragment | 53 bytes and the text, in the part where a caption starts and once a segment | Chosen |
+
+With the box, both kinds of caption come from one event of the media buffer, live and in a replay, and have the media's access rules by construction.
+The record's header has them too. A successor needs that for captions that run or wait, and edges and the archive's index render WebVTT from it without any payload.
+A caption never changes, because HLS repeats a cue in each segment with its whole duration. So a new one overlaps the old one and does not replace it, and every confirmed caption has frames.
+
+The page searches each part for the 8 bytes that start caption data, and only then loads the decoder, `@svta/cml-608`. That library reports a cue when it ends, which is too late for live text.
+So the page queues the byte pairs by presentation time, and decodes them as their frames are displayed. That also orders B-frames across parts.
+
+## Subtitle parts: each stock player fails with one obvious design
+
+Sessions of 5 to 7 s with default settings, three browsers on three cores for hls.js, on a show with B-frames. The count is that of sessions whose subtitles never appeared, or stopped for good.
+
+| `captions.m3u8` | hls.js 1.7.4 | Shaka 5.3.8 |
+|---|---|---|
+| The video's parts, all independent | 3 of 21, and 0 of 8 with one browser | 0 of 2 |
+| No parts, and blocking for a whole segment | 0 of 21 | 6 of 6 |
+| Parts, and each segment listed 5 ms shorter than its parts | 8 of 45 | Not run |
+| Parts, of which only the oldest is independent (chosen) | 0 of 30 | 0 of 8 |
+
+- hls.js aligns the subtitle playlist with the video's at each reload. If that moves it back while a segment's parts load, the last part ends before the segment did, and the loader never becomes idle.
+  I first blamed the 1 ms rounding of dates, hence the third row. The logs then showed moves of 30 to 67 ms, the composition offset.
+- Shaka keeps the timestamp offset by discontinuity number, and gives parts the number -1. Whole subtitle segments beside video parts wait for an offset forever. It also awaits all playlists together, so one that blocks for a segment would delay the video's.
+- hls.js starts only at an independent part if the playlist has any, and otherwise falls back to whole segments. The mark moves as the window slides, which the specification forbids.
+
+ffmpeg 5.1 and 7.1 ignore subtitles. Version 9.0 selects them for a Matroska output, and then wrote nothing of a live show without a next caption, and ignored SIGTERM. From a replay it extracted no cue. So routers hide the rendition from it.
+Apple's player and ExoPlayer were not run with captions.
+
+## What was left out
+
+- The rendition is declared from a broadcast's first caption, so that other channels pay nothing. A stock player that joined earlier has no track.
+- A caption that waits for its start is not in etcd, unlike a cue. It is at most a minute of text, and the loss of two stores loses media too.
