@@ -29,6 +29,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Pacer](pacer.md) | Why does the transcoder hold decoded pictures? |
 | | [Encoder effort](encoder-effort.md) | Which rungs are encoded, and with how many bits and cores? |
 | | [Remaining levers](remaining-encoder-levers.md) | What else lowers the bits of a large channel? |
+| | [Rate factors](rate-factors.md) | Which scaler and which rate factor does each rung get? |
 | | [Backup streams](backup-streams.md) | When does a second encoder take over? |
 | | [Audio holes](audio-holes.md) | How is lost audio told from a clock that drifts? |
 | | [Deferred pictures](deferred-pictures.md) | What happens to the pictures that a still overtakes? |

@@ -3,7 +3,7 @@
 ## Problem
 
 The [high effort](encoder-effort.md) misses the goal of half the bits on held-out clips, and the lowest rung has lost about 2 dB. This entry
-measures further settings. **None has been adopted**: each ran only on the tuning clips, and neither the held-out clips nor deal reach have confirmed it.
+measures further settings. Each ran only on the tuning clips. [A later entry](rate-factors.md) says which were adopted.
 
 ## Method
 

@@ -12,6 +12,8 @@ const (
 	// The thumbnail has the size of the highest rung up to thumbnailShortSide.
 	thumbnailShortSide       = 360
 	thumbnailIntervalSeconds = 4
+	// ladderScaler is a cubic filter with B=0 and C=1. It is as sharp as Lanczos for half of its CPU time. See journal/rate-factors.md.
+	ladderScaler = "flags=bicubic:param0=0:param1=1"
 	// These are codes of ITU-T H.273.
 	bt709Color, unspecifiedColor = 1, 2
 
@@ -47,7 +49,7 @@ func (j *job) buildDecoderGraph() string {
 func buildLadderGraph(rungs []rung) string {
 	graph := "[0:v]"
 	for index, output := range slices.Backward(rungs) {
-		if graph += fmt.Sprintf("scale=%d:%d:flags=area,setsar=1", output.Width, output.Height); index > 0 {
+		if graph += fmt.Sprintf("scale=%d:%d:%s,setsar=1", output.Width, output.Height, ladderScaler); index > 0 {
 			graph += fmt.Sprintf(",split[rung%d][lower%[1]d];[lower%[1]d]", index)
 		}
 	}
