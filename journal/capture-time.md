@@ -166,3 +166,22 @@ The experiment was repeated with a recorded stream, whose pictures show their in
 
 The first run had 20 for each of its three hosts. So the fault was the generator's, and the product did what it should: it believed the timestamps, and the error made the video look older.
 One trace's sender gave its connection up after 77 s.
+
+## A keyframe after each silence
+
+Video can continue after a gap only at a keyframe, so a late stream lost up to a second of intact pictures at each one. A transcoder can choose its keyframes, and now makes one at the first
+frame after 1.3 s without any. After a silence of 2 s that started 0.3 s into a second, 3 pictures are lost instead of 24. Those were inside the encoder when the silence began.
+
+## Why a step of 2 s in delay still misses its target
+
+With the keyframe's wait corrected, that step of `slow-uplink-rtmp.yaml` had 6.5 and 7.5 s between parts, in two runs on busy cores; a run before had 5.0 s. Its listing times show the cause.
+The host's TCP times out, and then delivers one window in each round trip of 4 s. The second window ended before the next keyframe, so 8 s passed between two keyframes at the node.
+
+| Option | Assessment |
+|---|---|
+| List the pictures after the gaps without a keyframe | The parts would advance, and no player could show them. |
+| Repeat their group from its keyframe | P4 forbids a repeated frame. |
+| List no gap for 4 s while a host is late | Playlists would stop changing, which HLS forbids, and the first silence gives no warning. |
+| Transcode at each silence | Not built. It would help on an ingest node with capacity, and never on an origin. |
+
+A receiver cannot enlarge a sender's congestion window, so both RTMP scenarios, whose streams pass through, keep their known issue.

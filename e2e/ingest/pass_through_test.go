@@ -219,3 +219,35 @@ func TestSlowTimestampsGiveOldDatesThatAreDeclaredAsEstimates(t *testing.T) {
 	require.Contains(t, playlist, "#EXT-X-VASELKA-SOURCE-DELAY")
 	require.NotContains(t, playlist, "MEASURED=YES")
 }
+
+// The silence starts just after a keyframe of the transcoder, and the stream then stays late.
+//
+//ci:extended the transcoder must keep up with real time
+func TestTranscodedVideoResumesAtItsFirstPictureAfterASilence(t *testing.T) {
+	t.Parallel()
+	current := harness.RecordChannel(t, harness.StartCluster(t, harness.ConfigureIngestNodes(nil)), "shop", "72p")
+	movie := harness.PipeThroughFFmpeg(t, "-f lavfi -i testsrc2=size=128x72:rate=30 -f lavfi -i sine -c:a aac -c:v libx264 -tune zerolatency -t 30 -flvflags no_duration_filesize -f flv -", nil)
+	var sender sync.WaitGroup
+	t.Cleanup(sender.Wait)
+	sender.Go(func() {
+		target := &url.URL{Scheme: "rtmp", Host: current.Cluster.FindNode("ingest-1").IngestAddress, Path: "/app/" + current.StreamKey}
+		t.Log("the host has ended:", harness.PublishMovie(t, target, movie, func(timestamp time.Duration) time.Duration {
+			if timestamp > 4300*time.Millisecond {
+				return timestamp + 2*time.Second
+			}
+			return timestamp
+		}))
+	})
+	parts := current.WaitForParts(t, 45)
+	require.True(t, hasGap(parts))
+	parts = slices.DeleteFunc(slices.Clone(parts), func(part harness.RecordedPart) bool { return part.IsGap })
+	parts = parts[:slices.IndexFunc(parts, func(part harness.RecordedPart) bool {
+		return part.Segment.DiscontinuityCount != parts[0].Segment.DiscontinuityCount
+	})+1]
+	missingCount := int(parts[len(parts)-1].Segment.Date.Sub(parts[0].Segment.Date).Round(time.Second/30) / (time.Second / 30))
+	for _, part := range parts[:len(parts)-1] {
+		missingCount -= len(slices.DeleteFunc(slices.Clone(part.Frames), func(frame media.Frame) bool { return frame.Track == media.AudioTrack }))
+	}
+	t.Log("count of missing pictures:", missingCount)
+	require.LessOrEqual(t, missingCount, 4, "only the pictures that the transcoder held in the silence")
+}

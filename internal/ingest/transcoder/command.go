@@ -42,6 +42,8 @@ type pictureCommand struct {
 type frameCommand struct {
 	Index, PictureID, StartTime, Duration int64
 	FollowsLoss                           bool
+	// FollowsSilence asks for a keyframe, without which video cannot continue after the writer's gaps.
+	FollowsSilence bool `json:",omitempty"`
 	// Age is the time for which the frame has waited already. The pipeline derives planTime from it.
 	Age      time.Duration
 	planTime time.Time

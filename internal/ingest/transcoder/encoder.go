@@ -79,7 +79,7 @@ func startEncoder(group *processGroup, work *job, selected encoding, handleResul
 
 func (e *encoder) encodeFrame(frame *frameCommand, samples []byte, keyframes *pacer.KeyframeSchedule, withheldRungs media.RungSet) error {
 	packetTime := e.duration / ticksPerMillisecond &^ 1
-	if !keyframes.AddFrame(frame.StartTime, frame.Duration, frame.FollowsLoss, e.duration == 0) {
+	if !keyframes.AddFrame(frame.StartTime, frame.Duration, frame.FollowsLoss, e.duration == 0 || frame.FollowsSilence) {
 		packetTime |= 1
 	}
 	e.duration += frame.Duration

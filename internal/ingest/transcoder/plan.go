@@ -1,6 +1,7 @@
 package transcoder
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -34,6 +35,8 @@ type plannedFrame struct {
 	captions                []byte
 	captureTime             time.Time
 	planTime, availableTime time.Time
+	// idleDuration is the time from the planTime of the previous frame.
+	idleDuration time.Duration
 }
 
 // videoPlan turns classified video into frames, and keeps each frame and the pictures that it needs until it has been output.
@@ -52,6 +55,8 @@ type videoPlan struct {
 	captions       []byte
 	// availableTime is the latest arrival of a picture that a frame shows.
 	availableTime time.Time
+	// planTime is that of the newest frame.
+	planTime time.Time
 
 	// startTime is the decode time before which nothing is output, or 0.
 	startTime  int64
@@ -157,8 +162,9 @@ func (p *videoPlan) planFrames(frames []pacer.Frame[*picture], now time.Time) {
 		p.frames = append(p.frames[max(len(p.frames)-maxFrameCount+1, 0):], plannedFrame{
 			index: p.nextFrameIndex, picture: frame.Picture, startTime: frame.Time, duration: frame.Duration, followsLoss: frame.FollowsLoss,
 			captions: p.captions[:captionSize], captureTime: p.originDate.Add(media.TicksToDuration(frame.Time)), planTime: now, availableTime: p.availableTime,
+			idleDuration: now.Sub(cmp.Or(p.planTime, now)),
 		})
-		p.captions, p.nextFrameIndex = p.captions[captionSize:], p.nextFrameIndex+1
+		p.captions, p.nextFrameIndex, p.planTime = p.captions[captionSize:], p.nextFrameIndex+1, now
 	}
 }
 

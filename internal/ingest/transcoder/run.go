@@ -8,6 +8,9 @@ import (
 	"vaselka/internal/media"
 )
 
+// minSilenceDuration is the time without a frame after which the writer may have listed a gap: its loss timeout, less one part.
+const minSilenceDuration = 1300 * time.Millisecond
+
 // run gives one pipeline the commands for the frames and the audio that have not been output. The Transcoder's mutex guards it.
 type run struct {
 	*placement
@@ -76,6 +79,7 @@ func (t *Transcoder) sendFrame(frame *plannedFrame, now time.Time) {
 	r, shown := t.run, frame.picture
 	next := &frameCommand{
 		Index: frame.index, PictureID: shown.id, StartTime: frame.startTime, Duration: frame.duration, FollowsLoss: frame.followsLoss, Age: now.Sub(frame.planTime),
+		FollowsSilence: frame.idleDuration > minSilenceDuration+t.config.Pool.ExtraTimeout,
 	}
 	if !r.hasFrame {
 		r.hasFrame, r.nextPictureID, r.passedPictureID, next.Keyframes = true, shown.keyframeID, shown.keyframeID, new(t.keyframes)

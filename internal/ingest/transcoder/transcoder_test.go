@@ -235,6 +235,19 @@ func TestStallOfThePipelineLosesNothingAndIsReportedWhileItLasts(t *testing.T) {
 	})
 }
 
+func TestOnlyTheFirstFrameAfterASilenceAsksForAKeyframe(t *testing.T) {
+	runStreamTest(t, func(t *testing.T, s *testStream) {
+		for _, silence := range []time.Duration{2 * time.Second, time.Second, 2 * time.Second} {
+			time.Sleep(silence)
+			s.writePictures(10)
+		}
+		require.Len(t, s.waiting, 30)
+		for index, frame := range s.waiting {
+			require.Equal(t, index == 20, frame.FollowsSilence, "frame %d", index)
+		}
+	})
+}
+
 func TestBurstOfTheHostLosesNothingAndIsNoLackOfCPU(t *testing.T) {
 	runStreamTest(t, func(t *testing.T, s *testStream) {
 		s.heldCount = 1

@@ -10,15 +10,15 @@ type KeyframeSchedule struct {
 	HasStarted               bool
 }
 
-// AddFrame reports whether a frame is a keyframe. isFirstOfEncoder forces one. The packager starts a segment at such a
-// keyframe only in the second half of a second, so only then does it start a new second.
-func (s *KeyframeSchedule) AddFrame(startTime, duration int64, followsLoss, isFirstOfEncoder bool) (isKeyframe bool) {
+// AddFrame reports whether a frame is a keyframe. isForced asks for one, as for the first frame of an encoder. The packager
+// starts a segment at such a keyframe only in the second half of a second, so only then does it start a new second.
+func (s *KeyframeSchedule) AddFrame(startTime, duration int64, followsLoss, isForced bool) (isKeyframe bool) {
 	elapsed := startTime - s.SecondStartTime
 	startsSecond := !s.HasStarted || followsLoss || startTime != s.EndTime || elapsed >= media.Timescale-duration/2 ||
-		isFirstOfEncoder && elapsed > media.Timescale/2
+		isForced && elapsed > media.Timescale/2
 	if startsSecond {
 		s.SecondStartTime = startTime
 	}
 	s.EndTime, s.HasStarted = startTime+duration, true
-	return startsSecond || isFirstOfEncoder
+	return startsSecond || isForced
 }
