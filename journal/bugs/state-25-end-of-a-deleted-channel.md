@@ -32,6 +32,9 @@ init section are served, the latter under a new name. No part, cue or earlier na
 | The catalog has another channel of the name | 404 until that one broadcasts |
 | `index.m3u8` | 404, so no viewer joins |
 
+**Failed attempt.** The first version served the gap as soon as the absence was confirmed. In a run with churn, another edge then served the playlist without it for up to 0.5 s, which broke P2 five times.
+The gap is now listed only 2 s after the edge has learned of the deletion, when no edge serves the channel any more. Requests are held until then.
+
 An ended playlist without any segment would be simpler, but hls.js reports an empty playlist as an error. That is from memory of its source, and was not run.
 
 **What remains, by design.** The last parts are taken down, also for a player that had not loaded them. An edge that had no viewer of the channel in the 4 s before the deletion, or was cut

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
@@ -21,6 +22,8 @@ type deletedChannel struct {
 	// requiresToken is the channel's last known rule.
 	requiresToken bool
 	final         *snapshot
+	// startTime is when no edge serves the earlier playlists any more, whose newest number is lower.
+	startTime time.Time
 }
 
 // deletedChannelTable maps names to *deletedChannel. An entry outlasts its channel's subscription.
@@ -36,6 +39,9 @@ type knownAccess struct {
 func (c *channel) trackDeletion(view fanout.View, table *deletedChannelTable) {
 	if !view.IsDeleted && c.config.FindChannel != nil {
 		if entry := c.config.FindChannel(c.name); entry.Exists && entry.ID == view.ChannelID {
+			if entry.ID != c.access.id {
+				table.find(c.name, entry)
+			}
 			c.access = knownAccess{entry.ID, entry.RequiresToken || c.config.TokenKeys != nil && !entry.IsPublic, entry.IsTakenDown}
 		}
 		c.access.requiresToken, c.access.isTakenDown = c.access.requiresToken || view.RequiresToken, c.access.isTakenDown || view.IsTakenDown
@@ -46,7 +52,8 @@ func (c *channel) trackDeletion(view fanout.View, table *deletedChannelTable) {
 		return
 	}
 	if window := buildFinalWindow(view.Window); window != nil {
-		name, deleted := c.name, &deletedChannel{c.access.id, c.access.requiresToken, newSnapshot(c, fanout.View{Window: window}, &snapshot{})}
+		final := newSnapshot(c, fanout.View{Window: window}, &snapshot{})
+		name, deleted := c.name, &deletedChannel{c.access.id, c.access.requiresToken, final, time.Now().Add(token.RevocationBound)}
 		table.entries.Store(name, deleted)
 		time.AfterFunc(finalPlaylistDuration, func() { table.entries.CompareAndDelete(name, deleted) })
 		c.access = knownAccess{}
@@ -73,26 +80,27 @@ func buildFinalWindow(window fanout.Window) fanout.Window {
 	return nil
 }
 
-// findDeletedChannel returns nil unless the name's channel was deleted lately, and entry is not that of a successor.
-func (e *Edge) findDeletedChannel(name string, entry CatalogEntry) *deletedChannel {
-	if value, isFound := e.channels.deleted.entries.Load(name); isFound {
+// find returns nil unless the name's channel was deleted lately. An entry of a successor removes it for good.
+func (t *deletedChannelTable) find(name string, entry CatalogEntry) *deletedChannel {
+	if value, isFound := t.entries.Load(name); isFound {
 		if deleted := value.(*deletedChannel); !entry.Exists || entry.ID == deleted.id {
 			return deleted
 		}
+		t.entries.CompareAndDelete(name, value)
 	}
 	return nil
 }
 
 // wasPublic reports that a request for a deleted channel's final playlist needs no token.
 func (e *Edge) wasPublic(name string, entry CatalogEntry) bool {
-	deleted := e.findDeletedChannel(name, entry)
+	deleted := e.channels.deleted.find(name, entry)
 	return deleted != nil && !entry.Exists && !deleted.requiresToken
 }
 
 // evaluateAbsentChannel answers a request for a channel that has been confirmed to have no broadcast.
 func (w *waiter) evaluateAbsentChannel(now time.Time) outcome {
 	edge, name := w.list.shard.edge, w.list.channel.name
-	deleted := edge.findDeletedChannel(name, edge.findChannel(name))
+	deleted := edge.channels.deleted.find(name, edge.findChannel(name))
 	if deleted == nil || isOtherChannel(w.grant.channelID, deleted.id) || deleted.requiresToken && now.After(w.grant.tokenExpiry) {
 		return w.fail(absentChannelResponse)
 	}
@@ -100,6 +108,9 @@ func (w *waiter) evaluateAbsentChannel(now time.Time) outcome {
 	switch {
 	case gap.Ladder.FindRung(resource.Rung) < 0:
 	case resource.Kind == hls.ResourcePlaylist && set.isInStream(w.streamID):
+		if now.Before(deleted.startTime) {
+			return outcomeHeld
+		}
 		source := set.useSource(playlistKey{rung: resource.Rung, variant: w.variant &^ variantNextPart, streamID: w.streamID})
 		source.once.Do(source.build)
 		w.stream.Respond(source.response, httpserver.PriorityHigh)

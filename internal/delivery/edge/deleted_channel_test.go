@@ -43,8 +43,12 @@ func TestPlaylistOfADeletedChannelEndsWithoutItsMedia(t *testing.T) {
 	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, _ string) {
 		oldInitName := f.requirePlaylist(f.getConfirmed(playlistPath), "107.1").Segments[0].MapURI
 		f.deleteChannel(entry)
+		early := f.getConfirmed(playlistPath)
+		f.requireHeld(early) // Another edge may still serve the playlist without the gap.
+		f.advanceConfirmed(1100 * time.Millisecond)
+		f.requireFinalPlaylist(early)
 		f.requireFinalPlaylist(f.getConfirmed(playlistPath + "?_HLS_msn=107&_HLS_part=2"))
-		f.advance(finalPlaylistDuration - 2*time.Second)
+		f.advance(finalPlaylistDuration - 3*time.Second)
 		require.Empty(f, f.edge.channels.list(), "the subscription has ended")
 		f.session = f.openSession()
 		segment := f.requireFinalPlaylist(f.getConfirmed(playlistPath)).Segments[0]
@@ -86,6 +90,9 @@ func TestSuccessorOrSuspensionHasNoFinalPlaylist(t *testing.T) {
 		f.deleteChannel(entry)
 		*entry = CatalogEntry{Exists: true, IsPublic: true, ID: 2}
 		f.requireResponse(f.getConfirmed(playlistPath), absentChannelResponse)
+		*entry = CatalogEntry{AbsentAt: time.Now()}
+		f.advance(2 * time.Second)
+		require.Equal(f, http.StatusForbidden, f.getConfirmed(playlistPath).response().Status(), "after the successor's deletion")
 	})
 	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, prefix string) {
 		entry.IsTakenDown = true
