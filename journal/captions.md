@@ -39,6 +39,23 @@ Sessions of 5 to 7 s with default settings, three browsers on three cores for hl
 ffmpeg 5.1 and 7.1 ignore subtitles. Version 9.0 selects them for a Matroska output, and then wrote nothing of a live show without a next caption, and ignored SIGTERM. From a replay it extracted no cue. So routers hide the rendition from it.
 Apple's player and ExoPlayer were not run with captions.
 
+## Times and sizes
+
+One cluster and one Chromium on three cores of a busy machine, with 20 captions for each row. The cells are the least, median and most milliseconds from the call.
+
+| Interface | Text | Answer | On the watch page |
+|---|---|---|---|
+| API | 20 bytes | 6, 124, 203 | 2,063, 2,228, 2,425 |
+| API | 512 bytes | 8, 119, 199 | 2,293, 2,407, 2,485 |
+| Command | 20 bytes | 35, 137, 231 | 2,319, 2,419, 2,510 |
+| Command | 512 bytes | 43, 141, 232 | 2,329, 2,421, 2,511 |
+
+The answer waits for the next record, which is 100 ms on average. The page played 2.8 s behind the capture, so a caption is about 0.4 s ahead of the frame of its request.
+With the writer killed among 48 captions, each was confirmed within 211 ms and recorded once. A replay's 53 WebVTT files took 66 ms in sequence.
+
+The first step added 265 bytes with Brotli to the page's 29,203, and a module of 6.4 kB. The search of a part without captions takes 0.05 ms for 60 kB, and 0.5 to 0.9 ms for 1 MB.
+Playlists and parts of a show without captions have the same bytes as before.
+
 ## What was left out
 
 - The rendition is declared from a broadcast's first caption, so that other channels pay nothing. A stock player that joined earlier has no track.

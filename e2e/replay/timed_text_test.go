@@ -4,10 +4,13 @@ package replay
 
 import (
 	"fmt"
+	"io"
+	"maps"
 	"net/http"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,6 +36,17 @@ var subtitlePlayers = []stockPlayer{
 }
 
 const timedTextFrameCount = frameRate
+
+// waitForCaptionsDirectory returns the URL on an edge below which a recording's captions.m3u8 is.
+func waitForCaptionsDirectory(t *testing.T, replayURL string) string {
+	var match []string
+	harness.WaitUntil(t, "the subtitles of the recording", func() bool {
+		_, text := harness.FetchURL(t, replayURL+"index.m3u8")
+		match = regexp.MustCompile(`URI="(.*)captions\.m3u8`).FindStringSubmatch(text)
+		return match != nil
+	})
+	return match[1]
+}
 
 // sendCaptionsUntilSeen repeats a caption of 1 s every 2 s, because a busy browser may skip any one.
 func sendCaptionsUntilSeen(t *testing.T, cluster *launcher.Cluster, page browser.Page) (captions []admin.Caption) {
@@ -60,7 +74,7 @@ func checkTimedTextFrames(t *testing.T, frames []captionedFrame, firstIndexes []
 				return (frame.Index-first+margin+counterPeriod)%counterPeriod < timedTextFrameCount+2*margin
 			})
 		}
-		if hasText := frame.Text == unsafeText; hasText && !isWithin(tolerance) || isComplete && !hasText && isWithin(-tolerance) {
+		if hasText := strings.Contains(frame.Text, unsafeText); hasText && !isWithin(tolerance) || isComplete && !hasText && isWithin(-tolerance) {
 			assert.Failf(t, "wrong caption", "frame %d has %q, and captions start at %v", frame.Index, frame.Text, firstIndexes)
 		}
 	}
@@ -79,6 +93,7 @@ func TestTimedTextReachesThePageAndStockPlayersLiveAndInReplay(t *testing.T) {
 	captions := sendCaptionsUntilSeen(t, cluster, page)
 	liveFrames := harness.EvaluateScript[[]captionedFrame](t, page, "(playback.setPaused(true), shown)")
 
+	harness.WaitForAnswer(t, replayURL+"thumbnail.jpg?date="+captions[0].EndDate.Add(time.Second).Format(time.RFC3339Nano), http.StatusOK, "")
 	var firstIndexes []int
 	for _, caption := range captions {
 		thumbnailURL := replayURL + "thumbnail.jpg?date=" + caption.StartDate.Format(time.RFC3339Nano)
@@ -87,10 +102,15 @@ func TestTimedTextReachesThePageAndStockPlayersLiveAndInReplay(t *testing.T) {
 		firstIndexes = append(firstIndexes, decodeIndexes(t, "-f jpeg_pipe -i -", []byte(image))...)
 	}
 	checkTimedTextFrames(t, liveFrames, firstIndexes, false)
-	runScript(t, page, fmt.Sprintf("playback.seek(%d)", captions[0].StartDate.UnixMilli()+400))
-	harness.WaitForScript(t, page, `playback.state === "replay" && describeFrame() && (shown = [])`)
-	harness.WaitForScript(t, page, `shown.some(({ text }) => !text) && (playback.setPaused(true), true)`)
-	checkTimedTextFrames(t, harness.EvaluateScript[[]captionedFrame](t, page, "shown"), firstIndexes, true)
+	// The seek is repeated, because a busy browser may drop all frames of the caption.
+	runScript(t, page, fmt.Sprintf(`{
+		const describeCaptions = describeFrame;
+		globalThis.describeFrame = () => (playback.getStatus().isReplay ? describeCaptions() : undefined);
+		const seek = () => shown.some(({ text }) => text) || void playback.seek(%d).catch(() => {});
+		shown = [], seek(), setInterval(seek, 5000);
+	}`, captions[0].StartDate.UnixMilli()+400))
+	harness.WaitForScript(t, page, `shown.some(({ text }) => text) && !shown.at(-1).text && (playback.setPaused(true), true)`)
+	checkTimedTextFrames(t, harness.EvaluateScript[[]captionedFrame](t, page, "shown.filter(({ text }) => text !== undefined)"), firstIndexes, true)
 
 	harness.WaitUntil(t, "the subtitles in index.m3u8", func() bool {
 		_, text := harness.FetchURL(t, liveURL+"index.m3u8")
@@ -107,12 +127,20 @@ func TestTimedTextReachesThePageAndStockPlayersLiveAndInReplay(t *testing.T) {
 	}
 
 	for _, directoryURL := range []string{liveURL, replayURL} {
-		log := harness.RunProgram(t, "sh", "-c", `ffmpeg -nostdin -v warning -i "$0" -t 1 -f null - 2>&1`, directoryURL+"index.m3u8")
-		assert.NotContains(t, log, "subtitle", "ffmpeg gets none")
+		harness.WaitUntil(t, "a playlist for ffmpeg without subtitles", func() bool {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, directoryURL+"index.m3u8", http.NoBody)
+			require.NoError(t, err)
+			request.Header.Set("User-Agent", "Lavf/63.1.100")
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			text, err := io.ReadAll(response.Body)
+			require.NotContains(t, string(text), "SUBTITLES")
+			return err == nil && response.StatusCode == http.StatusOK
+		})
 	}
 
-	_, text := harness.FetchURL(t, replayURL+"index.m3u8")
-	directoryURL := regexp.MustCompile(`URI="(.*)captions\.m3u8`).FindStringSubmatch(text)[1]
+	directoryURL := waitForCaptionsDirectory(t, replayURL)
 	harness.WaitForAnswer(t, directoryURL+"captions/0.vtt", http.StatusOK, "")
 	edgeURL, _, _ := strings.Cut(directoryURL, "/replay/")
 	harness.RunChannelCommand(t, cluster, "set", "shop", "--suspended")
@@ -120,4 +148,42 @@ func TestTimedTextReachesThePageAndStockPlayersLiveAndInReplay(t *testing.T) {
 		harness.WaitForAnswer(t, url, http.StatusForbidden, "channel-suspended")
 	}
 	assert.Contains(t, harness.RunFailingVaselka(t, harness.BuildAdminArguments(cluster, "channel", "caption", "shop", "Bye")...), "is not broadcasting")
+}
+
+func TestEveryConfirmedCaptionIsRecordedOnceThroughACrashOfTheWriter(t *testing.T) {
+	t.Parallel()
+	cluster := startRecordedShow(t)
+	var senders sync.WaitGroup
+	var expected []string
+	for index := range 24 {
+		text := fmt.Sprint("line ", index)
+		expected = append(expected, text)
+		senders.Go(func() {
+			request := admin.CreateCaptionRequest{Text: text, DurationSeconds: new(20.0), RequestID: text}
+			assert.Eventually(t, func() bool {
+				_, err := cluster.Admin.CreateCaption(t.Context(), "shop", request)
+				return err == nil
+			}, harness.WaitTimeout, 50*time.Millisecond)
+		})
+		if time.Sleep(70 * time.Millisecond); index == 12 {
+			cluster.FindNode(harness.ReadChannel(t, cluster, "shop").Writer).Kill()
+		}
+	}
+	senders.Wait()
+	endDate := time.Now().Add(2 * time.Second).UTC().Format(time.RFC3339Nano)
+	harness.WaitForAnswer(t, cluster.PlaybackURL+"/replay/shop/latest/thumbnail.jpg?date="+endDate, http.StatusOK, "")
+	directoryURL, playlist := waitForCaptionsDirectory(t, cluster.PlaybackURL+"/replay/shop/latest/"), ""
+	harness.WaitUntil(t, "the recorded captions", func() bool {
+		_, playlist = harness.FetchURL(t, directoryURL+"captions.m3u8?end_date="+endDate)
+		return strings.HasSuffix(playlist, "#EXT-X-ENDLIST\n")
+	})
+	textsByCue := map[string]string{}
+	for _, name := range regexp.MustCompile(`captions/.*\.vtt`).FindAllString(playlist, -1) {
+		harness.WaitForAnswer(t, directoryURL+name, http.StatusOK, "")
+		_, file := harness.FetchURL(t, directoryURL+name)
+		for _, cue := range regexp.MustCompile(`(.*)\n.* --> .*\n(.*)`).FindAllStringSubmatch(file, -1) {
+			textsByCue[cue[1]] = cue[2]
+		}
+	}
+	assert.ElementsMatch(t, expected, slices.Collect(maps.Values(textsByCue)))
 }

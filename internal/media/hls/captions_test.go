@@ -63,3 +63,10 @@ func TestCaptionResourcesHaveOneSpelling(t *testing.T) {
 		require.True(t, !isValid || resource.String() == "00000000000000a1/"+name, name)
 	}
 }
+
+func TestSubtitlesRepeatASignedQuery(t *testing.T) {
+	ladder := media.Ladder{{Name: "240p", Bitrate: 1, HasCaptions: true, CaptionLanguage: "en"}}
+	text := string(hls.PassOnQueryParameters(string(hls.BuildMultivariantPlaylist(ladder, "").Render()), []string{"Signature"}))
+	require.Contains(t, text, `URI="captions.m3u8?Signature={$Signature}"`)
+	require.Contains(t, text, "INSTREAM-ID=\"CC1\",AUTOSELECT=YES\n")
+}

@@ -5,8 +5,8 @@ import (
 	"strings"
 )
 
-// uriTags are the tags of a media playlist that have a URI attribute.
-var uriTags = []string{"#EXT-X-MAP", "#EXT-X-PART", "#EXT-X-PRELOAD-HINT", "#EXT-X-RENDITION-REPORT"}
+// uriTags are the tags that can have a URI attribute.
+var uriTags = []string{"#EXT-X-MEDIA", "#EXT-X-MAP", "#EXT-X-PART", "#EXT-X-PRELOAD-HINT", "#EXT-X-RENDITION-REPORT"}
 
 // PassOnQueryParameters returns a rendered playlist in which each URI repeats the named parameters of the playlist's own
 // URL. It refers to them with EXT-X-DEFINE, and so is the same text for any values.
@@ -27,7 +27,7 @@ func PassOnQueryParameters(playlist string, names []string) []byte {
 		switch tag, _, _ := strings.Cut(line, ":"); {
 		case tag == "#EXT-X-VERSION":
 			text = appendStrings(text, "#EXT-X-VERSION:11\n", strings.TrimSuffix(definitions, "\n"))
-		case slices.Contains(uriTags, tag):
+		case slices.Contains(uriTags, tag) && strings.Contains(line, `URI="`):
 			before, remainder, _ := strings.Cut(line, `URI="`)
 			uri, after, _ := strings.Cut(remainder, `"`)
 			text = appendStrings(text, before, `URI="`)
