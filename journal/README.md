@@ -66,6 +66,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Bitrate ceiling](bitrate-ceiling.md) | How does an edge shed bitrate before viewers? |
 | | [Measured admission](measured-admission.md) | What does a viewer cost, and whose congestion is it? |
 | | [Handshake threads](handshake-threads.md) | What happens when a zone's viewers reconnect to busy edges? |
+| | [Starved edges](starved-edges.md) | Why did a host that withholds CPU time cost deal reach? |
 | | [Bitrate at peak](peak-bitrate.md) | Why did a zone's failure or a crowd take most of the bitrate? |
 | | [Interface window](interface-window.md) | How does an edge stay on time on a full link without a configured rate? |
 | | [Next part](next-part.md) | Why is a playlist update one tag? |

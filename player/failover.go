@@ -56,6 +56,8 @@ type failover struct {
 	isSourceLate bool
 	// overloadCount is the number of its refusals for overload.
 	overloadCount int
+	// hasPaused reports that it has been busy. A second such refusal without a part in between counts as its failure.
+	hasPaused bool
 	// receiveTime is the last arrival of any byte on the active connection, and progressTime that of a new part or
 	// of media bytes.
 	receiveTime  time.Duration

@@ -66,6 +66,7 @@ func TestPlayerStaysOnTheBackupAfterALongFailureOfThePrimary(t *testing.T) {
 func TestPlayerLeavesAnEdgeThatDrainsOrLags(t *testing.T) {
 	for fault, timeout := range map[serverFault]time.Duration{
 		faultDraining: 700 * time.Millisecond, faultStarved: 1200 * time.Millisecond, faultSlow: 7 * time.Second,
+		faultAlwaysBusy: 1800 * time.Millisecond,
 	} {
 		s := startSteadySession(t)
 		s.setFault(primary, fault)
@@ -85,6 +86,14 @@ func TestPlayerStaysWhenEveryEdgeIsEquallyLate(t *testing.T) {
 	assert.Equal(t, primary, s.getStatus().Server)
 	assert.Equal(t, topRung, s.getStatus().Rung)
 	assert.Equal(t, 1, s.connectCount)
+}
+
+func TestPlayerPausesAtABusyEdgeWithoutAnotherConnection(t *testing.T) {
+	s := startSteadySession(t)
+	s.setFault(primary, faultBusy)
+	s.connectCount = 0
+	s.requireReach(time.Minute, 0)
+	assert.Zero(t, s.connectCount)
 }
 
 func TestRetryBudgetBoundsConnectionsToStarvedEdges(t *testing.T) {

@@ -56,6 +56,9 @@ const (
 	faultSilent
 	// faultShed refuses the playlists of all but the two lowest rungs, and never sends their media.
 	faultShed
+	// faultBusy asks for a pause in answer to every third playlist request, and faultAlwaysBusy to all.
+	faultBusy
+	faultAlwaysBusy
 )
 
 type testConnection struct {
@@ -191,8 +194,8 @@ func (s *session) serve(request *heldRequest) bool {
 		s.serveMultivariant(request)
 	case request.Kind == player.RequestInit:
 		s.respond(request, 700, true, func() { s.completeBody(request.ID, 700) })
-	case request.Kind == player.RequestPlaylist && (fault == faultDraining || fault == faultOverloaded ||
-		fault == faultStarved && request.ID%3 == 0):
+	case request.Kind == player.RequestPlaylist && (fault == faultDraining || fault == faultOverloaded || fault == faultAlwaysBusy ||
+		(fault == faultStarved || fault == faultBusy) && request.ID%3 == 0):
 		s.refuse(request, http.StatusServiceUnavailable)
 	case fault == faultSlow && !request.Position.IsBefore(s.channel.last().Position):
 		return false
@@ -275,7 +278,7 @@ func (s *session) completeBody(id player.RequestID, byteCount int) {
 func (s *session) refuse(request *heldRequest, status int) {
 	reason := map[serverFault]string{
 		faultDraining: "draining", faultStarved: "overloaded", faultOverloaded: "overloaded", faultNotLive: "not-live",
-		faultCutOff: "unconfirmed", faultShed: "rung-shed",
+		faultCutOff: "unconfirmed", faultShed: "rung-shed", faultBusy: "busy", faultAlwaysBusy: "busy",
 	}[s.faults[request.Source.Server]]
 	s.deliverResponseAt(max(s.now+s.roundTrip/2, s.linkFreeTime), request, true, func() {
 		s.handleResponse(request.ID, status, map[string]string{"Vaselka-Reason": cmp.Or(reason, "not-ready"), "Retry-After": s.retryAfter})

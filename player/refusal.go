@@ -89,7 +89,10 @@ func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, req
 			retryDelay = max(retryDelay, min(time.Duration(s.failover.overloadCount)*time.Second, maxOverloadDelay))
 		}
 		s.pauseRequests(now + retryDelay)
-		if !response.isUpstream() {
+		if response.reason == "busy" && !s.failover.hasPaused {
+			// The edge has asked for a pause, and a connection would cost more than that saves.
+			s.failover.hasPaused, s.failover.progressTime = true, max(s.failover.progressTime, now+retryDelay)
+		} else if !response.isUpstream() {
 			s.handleUnavailableEdge(now, response.reason)
 		}
 		return
@@ -112,7 +115,7 @@ func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, req
 	s.scheduleRetry(now)
 	switch {
 	case !isRouter:
-		s.failover.isBackupFull = s.failover.isBackupFull || response.reason == "overloaded"
+		s.failover.isBackupFull = s.failover.isBackupFull || response.reason == "overloaded" || response.reason == "busy"
 	case s.multivariant == nil:
 		s.failover.nextAttemptTime += response.getRetryDelay()
 	default:

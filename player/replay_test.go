@@ -70,6 +70,8 @@ func recordSession(t *testing.T, seed uint64) *eventLog {
 			s.nextUpstreamDelay = drawValue(draw, "upstream delay", s.nextUpstreamDelay, 0, 40*time.Millisecond, 175*time.Millisecond)
 			if seed%4 == 3 && s.faults[primary] == faultStarved {
 				s.setFault(primary, faultShed)
+			} else if seed%4 == 1 && s.faults[primary] == faultStarved {
+				s.setFault(primary, drawValue(draw, "busy", faultBusy, faultAlwaysBusy))
 			}
 		} else if random.IntN(10) == 0 {
 			s.clearFaults()

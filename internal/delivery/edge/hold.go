@@ -25,10 +25,19 @@ const (
 	// holdRecoveryRate is the growth per second of the reduction's reciprocal in seconds. The reduction falls from
 	// 300 ms to 100 ms in 3.3 s, and to 50 ms in 5 s more.
 	holdRecoveryRate = 2
+	// One of so many refusals by a starved worker asks its player to leave. If all did, their handshakes would overload the
+	// other edges, which often lack CPU time too (journal/starved-edges.md).
+	starvedRefusalsPerMove = 32
+
+	starvedMessage = "this edge lacks the CPU time to hold the request"
 )
 
-// starvedResponse makes a player try another edge, whereas it stays after notReadyResponse.
-var starvedResponse = frontend.NewRetryLater(frontend.ReasonOverloaded, "this edge lacks the CPU time to hold the request")
+// busyResponse makes a player pause. It then takes five parts in one write, which more than doubles the viewers that fit.
+// starvedResponse also makes it try another edge.
+var (
+	busyResponse    = frontend.NewRetryLater(frontend.ReasonBusy, starvedMessage)
+	starvedResponse = frontend.NewRetryLater(frontend.ReasonOverloaded, starvedMessage)
+)
 
 // holdEstimator derives a worker's blocking hold from the lateness of its ticks.
 type holdEstimator struct {
@@ -69,7 +78,15 @@ func (e *holdEstimator) recordTick(now time.Time) (stall time.Duration) {
 func (e *holdEstimator) blockingHold() time.Duration { return eventloop.DefaultBudget - e.reduction }
 
 // isStarved reports that the worker stalls repeatedly, so that its viewers are better off at another edge.
-func (e *holdEstimator) isStarved() bool { return e.reduction > maxRecordedStall }
+func (e *holdEstimator) isStarved() bool { return e.blockingHold() < eventloop.StarvedBudget }
+
+// selectStarvedResponse answers a request that has outlasted a starved worker's hold.
+func (s *shard) selectStarvedResponse() *httpserver.Response {
+	if s.starvedRefusalCount++; s.starvedRefusalCount%starvedRefusalsPerMove == 0 {
+		return starvedResponse
+	}
+	return busyResponse
+}
 
 func (s *shard) updateHold(now time.Time) {
 	previousHold := s.stalls.blockingHold()

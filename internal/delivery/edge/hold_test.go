@@ -39,7 +39,7 @@ func TestStarvedWorkerAnswersInTimeDespiteLongStall(t *testing.T) {
 					f.advance(httpserver.TickInterval)
 				}
 			}
-			f.requireResponse(stream, starvedResponse)
+			f.requireResponse(stream, busyResponse)
 			require.LessOrEqual(t, time.Since(arrival), httpserver.AnswerBound, "stall at %v", offset)
 		})
 	}
@@ -52,7 +52,7 @@ func TestStarvationShortensHoldOfEarlierBlockingRequests(t *testing.T) {
 		f.stall(60 * time.Millisecond)
 		blocking, part := f.get(nextPartPath), f.get(mediaPath+"107.2.m4s")
 		f.stall(100 * time.Millisecond)
-		f.requireResponse(blocking, starvedResponse)
+		f.requireResponse(blocking, busyResponse)
 		f.advanceConfirmed(mediaHold - 200*time.Millisecond)
 		f.requireHeld(part)
 	})
@@ -84,6 +84,24 @@ func TestIsolatedPauseAndLateTicksAreNotStarvation(t *testing.T) {
 			f.stall(duration)
 			require.False(t, f.shard.isStarved.Load())
 			require.Equal(t, 300*time.Millisecond, f.shard.stalls.blockingHold())
+		}
+	})
+}
+
+func TestStarvedWorkerAsksFewPlayersToLeave(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.stallRepeatedly()
+		var streams []*fakeStream
+		for range 2 * starvedRefusalsPerMove {
+			streams = append(streams, f.get(nextPartPath))
+		}
+		f.advanceConfirmed(minBlockingHold + httpserver.TickInterval)
+		for index, stream := range streams {
+			expected := busyResponse
+			if (index+1)%starvedRefusalsPerMove == 0 {
+				expected = starvedResponse
+			}
+			f.requireResponse(stream, expected)
 		}
 	})
 }

@@ -36,10 +36,11 @@ type shard struct {
 	viewingSessions []*session
 	requestCounts   requestCounts
 	// confirmedAt is the newest confirmation of any of the channels.
-	confirmedAt time.Time
-	lastReport  time.Time
-	stalls      holdEstimator
-	sharedHeads map[sharedHeadKey]*httpserver.Head
+	confirmedAt         time.Time
+	lastReport          time.Time
+	stalls              holdEstimator
+	sharedHeads         map[sharedHeadKey]*httpserver.Head
+	starvedRefusalCount uint64
 	// isStarved is the only member that other goroutines read.
 	isStarved atomic.Bool
 }
@@ -83,7 +84,7 @@ func (s *shard) Tick(now time.Time) {
 			list.isStalled = now.Sub(list.lastRequest) < plainHold+time.Second && list.channel.snapshot.Load().isStalled(now)
 		}
 		s.closeIdleWaitLists(now)
-		s.admission.Update(now.Sub(s.edge.startTime), admission.Usage{Usage: s.worker.Usage(), ResponseCount: s.responseCount})
+		s.admission.Update(now.Sub(s.edge.startTime), admission.Usage{Usage: s.worker.Usage(), ResponseCount: s.responseCount, IsStarved: s.stalls.isStarved()})
 		s.worker.SetLink(s.edge.admission.Status().Link)
 	}
 }

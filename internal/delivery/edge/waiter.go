@@ -111,7 +111,7 @@ func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outc
 	case current.IsSuspended:
 		return w.fail(suspendedResponse)
 	case isStarved && current.isFresh(now):
-		return w.fail(starvedResponse)
+		return w.fail(w.list.shard.selectStarvedResponse())
 	case current.isFresh(now):
 		return w.fail(notReadyResponse)
 	case w.variant&variantBlocking != 0 && w.list.shard.isWriterLate(current, now):

@@ -20,6 +20,7 @@ const (
 	ReasonNotReady       = "not-ready"
 	ReasonUnconfirmed    = "unconfirmed"
 	ReasonOverloaded     = "overloaded"
+	ReasonBusy           = "busy"
 	ReasonSuspended      = "suspended"
 	ReasonDraining       = "draining"
 	ReasonRungShed       = "rung-shed"

@@ -71,8 +71,13 @@ func (c *Conn) startHandshakeStep() {
 		return
 	}
 	session.thread.addTask(func() {
+		start := time.Now()
 		session.computeStep()
-		loop.PostSetup(c.finishHandshakeStep)
+		duration := time.Since(start)
+		loop.PostSetup(func() {
+			loop.chargeHandshakeStep(duration)
+			c.finishHandshakeStep()
+		})
 	})
 }
 

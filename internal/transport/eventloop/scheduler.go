@@ -18,6 +18,8 @@ import (
 const (
 	// DefaultBudget is the time in which a loop aims to answer a request, until SetBudget changes it.
 	DefaultBudget = 400 * time.Millisecond
+	// StarvedBudget is the budget below which a loop has stalled repeatedly.
+	StarvedBudget = 300 * time.Millisecond
 	// workSlice is the longest run of tasks between two polls, and so between two runs of the timers.
 	workSlice = time.Millisecond
 	// New connections go first until a loop that is behind has spent maxSetupCredit on them. That covers the viewers of a
@@ -144,8 +146,29 @@ func (l *Loop) chargeSetup(duration time.Duration) {
 	l.setupDebtEnd = l.now.Add(min(debt, (maxSetupCredit+workSlice)*setupRefillDivisor))
 }
 
+// hasSetupCredit is false for a starved loop. Its stalls make its own players connect again, and it has no time to repay
+// the delay (journal/starved-edges.md).
 func (l *Loop) hasSetupCredit() bool {
-	return l.setupDebtEnd.Sub(l.now) < maxSetupCredit*setupRefillDivisor
+	return !l.isStarved() && l.setupDebtEnd.Sub(l.now) < maxSetupCredit*setupRefillDivisor
+}
+
+func (l *Loop) isStarved() bool { return l.budget < StarvedBudget }
+
+func (l *Loop) selectSetupClass() workClass {
+	switch {
+	case l.hasSetupCredit():
+		return classCredited
+	case l.isBehind():
+		return classThrottled
+	}
+	return classSetup
+}
+
+// chargeHandshakeStep counts a step on another thread as the loop's own work if the loop is starved, because no core is idle then.
+func (l *Loop) chargeHandshakeStep(duration time.Duration) {
+	if class := l.selectSetupClass(); l.isStarved() {
+		l.virtualTimes[class] = max(l.virtualNow, l.virtualTimes[class]) + min(duration, workSlice)/classWeights[class]
+	}
 }
 
 func (l *Loop) chargeClass(class workClass, duration time.Duration) {
@@ -165,12 +188,7 @@ func (l *Loop) selectTask() (selected workClass, task func(*Loop)) {
 		}
 	}
 	selected, task = classDue, l.selectDueTask()
-	setupClass := classSetup
-	if l.hasSetupCredit() {
-		setupClass = classCredited
-	} else if l.isBehind() {
-		setupClass = classThrottled
-	}
+	setupClass := l.selectSetupClass()
 	consider(setupClass, l.isHandshakeReady(), (*Loop).runHandshake)
 	consider(setupClass, l.firstEvents.len() > 0, (*Loop).runFirstEvent)
 	consider(setupClass, slices.ContainsFunc(l.listeners, (*Listener).isReady), (*Loop).runAccepts)

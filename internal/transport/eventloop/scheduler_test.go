@@ -62,6 +62,24 @@ func TestCrowdOfNewConnectionsGetsAnEighthOfALateBurst(t *testing.T) {
 	require.InDelta(t, 700, countWrites(800), 2)
 }
 
+func TestHandshakesGetAnEighthOfAStarvedLoopsLateBurst(t *testing.T) {
+	loop := newManualLoop(t)
+	loop.SetBudget(StarvedBudget / 2)
+	loop.handshakes.push(queuedConn{start: loop.Now()})
+	loop.scheduledWrites.push(queuedConn{start: loop.Now().Add(-DefaultBudget / 2)})
+	writeCount := 0
+	for range 800 {
+		if class, _ := loop.selectTask(); class == classBurst {
+			loop.chargeClass(class, workSlice)
+			writeCount++
+		} else {
+			loop.chargeClass(class, workSlice/100) // The computation is on another thread.
+			loop.chargeHandshakeStep(workSlice)
+		}
+	}
+	require.InDelta(t, 700, writeCount, 3)
+}
+
 func TestLongQueueStartsItsNewestHandshake(t *testing.T) {
 	for waitTime, expectedIndex := range map[time.Duration]int{maxHandshakeWait / 2: 1, maxHandshakeWait: 0} {
 		loop := newManualLoop(t)

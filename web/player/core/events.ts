@@ -83,8 +83,15 @@ export function handlePlaylistRefusal(session: Session, now: Duration, { connect
     recordEdgeAnswer(session, now, now, requestTime);
     failover.isSourceLate = refusal.reason === "not-ready";
     const overloadDelay = refusal.reason === "overloaded" ? Math.min(++failover.overloadCount * second, maxOverloadDelay) : 0;
-    pauseRequests(session, connection, now + Math.max(getRetryDelay(refusal), overloadDelay));
-    if (!isUpstream(refusal)) handleUnavailableEdge(session, now, connection, refusal.reason);
+    const resumeTime = now + Math.max(getRetryDelay(refusal), overloadDelay);
+    pauseRequests(session, connection, resumeTime);
+    if (refusal.reason === "busy" && !failover.hasPaused) {
+      // The edge has asked for a pause, and a connection would cost more than that saves.
+      failover.hasPaused = true;
+      failover.progressTime = Math.max(failover.progressTime, resumeTime);
+    } else if (!isUpstream(refusal)) {
+      handleUnavailableEdge(session, now, connection, refusal.reason);
+    }
     return;
   }
   if (connection.edgeIndex === failover.firstEdgeIndex) recordEdgeFailure(session);
@@ -96,7 +103,7 @@ export function handlePlaylistRefusal(session: Session, now: Duration, { connect
   closeConnection(session, connection);
   scheduleRetry(session, now);
   if (connection.edgeIndex !== routerIndex) {
-    failover.isBackupFull ||= refusal.reason === "overloaded";
+    failover.isBackupFull ||= refusal.reason === "overloaded" || refusal.reason === "busy";
   } else if (!session.multivariant.edges.length) {
     failover.nextAttemptTime += getRetryDelay(refusal);
   } else {

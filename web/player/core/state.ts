@@ -124,6 +124,8 @@ export class Failover {
   isSourceLate = false;
   /** The number of its refusals for overload. */
   overloadCount = 0;
+  /** It has been busy. A second such refusal without a part in between counts as its failure. */
+  hasPaused = false;
   /** The last arrival of any byte on the active connection. */
   receiveTime: Duration = 0;
   /** The last arrival of a new part or of media bytes. */

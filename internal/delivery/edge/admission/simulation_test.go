@@ -28,6 +28,8 @@ type simulation struct {
 	setupShare float64
 	// fixedShare is the share of each worker's time that does not depend on its viewers, as for wake-ups and rendering.
 	fixedShare float64
+	// stallProbability is the chance that a step ends just after a stall, with the worker behind.
+	stallProbability float64
 	// hasShortQueue makes a full link add no delay, so that only losses show it.
 	hasShortQueue bool
 	// isLinkLocal makes a full link hold back the output in the edge, so that no socket shows it.
@@ -142,6 +144,9 @@ func (s *simulation) step() {
 	for index, worker := range s.workers {
 		usage := &s.usages[index]
 		usage.IsSpareDurationKnown, usage.IsOverloaded = true, pacedBitrate < bitrate
+		if usage.IsStarved = s.stallProbability > 0; usage.IsStarved && s.random.Float64() < s.stallProbability {
+			usage.IsOverloaded = true
+		}
 		usage.SpareDuration += time.Duration(max(1-s.setupShare-s.fixedShare-s.deliveredShare*utilizations[index], 0) * float64(UpdateInterval))
 		usage.SetupDuration += time.Duration(s.setupShare * float64(UpdateInterval))
 		if s.isLinkLocal && pacedBitrate > s.linkBitrate {

@@ -26,9 +26,13 @@ const (
 	// net/http, whose busy time is unknown. Above maxWorkRate, clients have asked for many cheap responses.
 	minWorkRate = 2.5e9
 	maxWorkRate = 40e9
-	// A worker that has been behind for over starvedShare of the last seconds really has less, down to minStarvedWorkRate.
-	starvedShare       = 0.2
+	// A stall puts a worker behind at any load, and it catches up. Only one that stays behind for measurementWindow has a backlog.
+	// With that for over maxBacklogShare of the last seconds, it really has less, down to minStarvedWorkRate.
+	maxBacklogShare    = 0.2
 	minStarvedWorkRate = minWorkRate / 8
+	// A starved worker's share of its core varies from second to second, faster than players change rungs. So its ceilings
+	// follow the newest estimate, protect no rung, and leave a larger reserve (journal/starved-edges.md).
+	starvedTarget = 0.65
 	// batchingGain is the most by which the estimate understates a worker that has spare time. A busier one serves
 	// more viewers per wake-up and per rendered playlist.
 	batchingGain = 0.37
@@ -67,15 +71,17 @@ type Worker struct {
 
 	updatedAt time.Duration
 	previous  Usage
-	// capacity is the work per second of busy time.
-	capacity float64
+	// capacity is the work per second of busy time. It follows a fall of measuredCapacity slowly.
+	capacity, measuredCapacity float64
+	// timelyAt is the last update at which the worker was not behind.
+	timelyAt time.Duration
 	// These are moving averages. The last three cover only the connections that are playing.
 	workRate, utilization                      float64
 	viewerCount, responseRate, overheadBitrate float64
 	// unpaidDebtEnd is Viewer.upstreamDebtEnd for all closed connections together.
 	unpaidDebtEnd time.Duration
-	// These are slow moving averages of the time spent on opening and closing connections, behind, and on any work.
-	setupShare, overloadedShare, busyShare float64
+	// These are slow moving averages of the time spent on opening and closing connections, behind, with a backlog, and on any work.
+	setupShare, overloadedShare, backlogShare, busyShare float64
 	// These are decaying maxima of the viewers' mean bitrate, and of the time spent on connections.
 	recentBitrate, peakSetupShare float64
 }
@@ -85,6 +91,8 @@ type Usage struct {
 	httpserver.Usage
 	// ResponseCount counts each part of a streamed segment too.
 	ResponseCount int
+	// IsStarved reports that the worker stalls repeatedly, as when a hypervisor withholds CPU time.
+	IsStarved bool
 }
 
 // workerLoad is the immutable result of a worker's update.
@@ -150,6 +158,11 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 	w.busyShare += weight / maxCostInertia * (utilization + setupShare - w.busyShare)
 	if w.overloadedShare *= 1 - weight/maxCostInertia; usage.IsOverloaded {
 		w.overloadedShare += weight / maxCostInertia
+	} else {
+		w.timelyAt = now
+	}
+	if w.backlogShare *= 1 - weight/maxCostInertia; now-w.timelyAt >= measurementWindow {
+		w.backlogShare += weight / maxCostInertia
 	}
 	if !isEdgeLate { // A late edge sends fewer playlists than its viewers need.
 		updateAverage(&w.viewerCount, load.demand.viewerCount)
@@ -167,7 +180,7 @@ func (w *Worker) updateCapacity(setupShare, weight float64) {
 	assumed := max(priorUtilization-w.utilization, 0)
 	measured := (w.workRate + assumed*priorWorkRate) / (w.utilization + assumed)
 	inertia := min(1+max(setupShare, 2*w.setupShare)/disturbingSetupShare, maxCostInertia)
-	if measured > w.capacity || w.overloadedShare > starvedShare {
+	if w.measuredCapacity = measured; measured > w.capacity || w.backlogShare > maxBacklogShare {
 		w.capacity = measured
 	} else {
 		w.capacity += weight / (weight + inertia - 1) * (measured - w.capacity)
@@ -176,6 +189,9 @@ func (w *Worker) updateCapacity(setupShare, weight float64) {
 
 // calculateTarget returns the work to which ceilings limit the worker. fixedWork is the part of it that is not media.
 func (w *Worker) calculateTarget(viewers *demand, capacity, fixedWork float64) float64 {
+	if w.previous.IsStarved && w.previous.IsSpareDurationKnown {
+		return starvedTarget * min(w.measuredCapacity, capacity)
+	}
 	// A viewer steps up only into time that is spare now, so a crowd does not while it connects.
 	stepUpLimit := processorThresholds.target - max(w.peakSetupShare-max(w.setupShare, setupReserve), 0)
 	// The less busy a worker has been, the more its capacity understates it. A sudden load is thus limited as the worker gets busy.
@@ -192,7 +208,7 @@ func (w *Worker) publishLoad(load *workerLoad) {
 	capacity := minWorkRate
 	if w.previous.IsSpareDurationKnown {
 		minRate := minWorkRate
-		if w.overloadedShare > starvedShare {
+		if w.backlogShare > maxBacklogShare {
 			minRate = minStarvedWorkRate
 		}
 		capacity = min(max(w.capacity, minRate), maxWorkRate)
@@ -202,10 +218,10 @@ func (w *Worker) publishLoad(load *workerLoad) {
 	load.demand.overheadBitrate = (w.overheadBitrate + typicalOverheadBitrate) / (w.viewerCount + 1)
 	cacheWork, viewerCount := w.cacheUsage.workRate, load.demand.viewerCount
 	w.recentBitrate = max(w.recentBitrate*heldDecay, load.demand.playedBitrate/(viewerCount+1))
-	// Caches and new connections come out of what the viewers share.
+	// Caches and new connections come out of what the viewers share. New connections lower no limit, because a refused viewer connects again.
 	otherWork := cacheWork + min(max(min(w.setupShare, w.peakSetupShare)-setupReserve, 0), maxSetupBudget)*capacity
 	allocate := func(target float64) allocation {
-		return load.demand.allocate(max(target-otherWork, 0), max(capacity-otherWork, 0), responseWork*responseRate)
+		return load.demand.allocate(max(target-otherWork, 0), max(capacity-cacheWork, 0), responseWork*responseRate)
 	}
 	load.processor = allocate(processorThresholds.target * capacity)
 	load.processor.fairBitrate = allocate(w.calculateTarget(&load.demand, capacity, otherWork+viewerCount*responseWork*responseRate)).fairBitrate
