@@ -107,3 +107,11 @@ only when all its tracks are lost, because gaps in one rung make players change 
 
 `TestLongStillLosesNoAudioBeforeTheNextKeyframe` has 162 cases in virtual time, and none loses an audio frame or lists a gap. The first version lost audio in 6, all of one ladder:
 its rungs had ended up to 200 ms apart, and the packager flushes only what every rung has. The shorter ones are now held up to the common start.
+
+The property test then failed for 3 of 8,000 seeds, all ladders whose rungs ended one loss at different times. Both causes were older, and the gaps had hidden them.
+
+- The packager let a rung return at once if its marked keyframe left no hole, so neither a gap nor a discontinuity showed the loss. Such a rung now lists a gap first. A first
+  fix asked for a discontinuity at the next keyframe instead, and failed, because that mark came after the picture.
+- The lowest rung's mark ends the segment of all rungs, and cut another rung's group of B-frames. The muxer now completes every open group before it outputs a mark.
+
+All 8,000 seeds pass.

@@ -128,7 +128,8 @@ func buildRandomStream(seed uint64) randomStream {
 func TestEachPictureIsForwardedOnceAndInOrderOrCoveredByAMark(t *testing.T) {
 	t.Parallel()
 	// These have late B-frames after a long still, and pictures that follow a pause at the limit of their overlap.
-	seeds := []uint64{1480, 852, 2640, 7008}
+	// In the last three, the rungs of a ladder end one loss at different times.
+	seeds := []uint64{1480, 852, 2640, 7008, 3271, 5106, 5678}
 	for seed := range uint64(*seedCount) {
 		seeds = append(seeds, seed)
 	}

@@ -74,6 +74,9 @@ func (m *Muxer) releaseFrames(isFinal bool) error {
 			m.completeGroups(awaitedTime + maxRungSkew)
 			break
 		}
+		if m.session.rungs[rungIndex].track.queue.peek().FollowsLoss {
+			m.completeGroups(math.MaxInt64) // The packager ends the segment of every rung at that frame.
+		}
 		if !m.isFormatChanged(decodeTime) {
 			m.releaseVideo(rungIndex)
 		} else if err := m.startSession(decodeTime); err != nil {
@@ -114,11 +117,11 @@ func (m *Muxer) findAwaitedRung(decodeTime, queueTime int64) (endTime int64, isF
 	return 0, false
 }
 
-// completeGroups releases the rest of each reorder group that has begun, so that a stall does not cut it.
+// completeGroups releases the rest of each reorder group that has begun, so that neither a stall nor a loss cuts it.
 func (m *Muxer) completeGroups(maxEndTime int64) {
 	for index := range m.session.rungs {
 		rung := &m.session.rungs[index]
-		for first := rung.track.queue.peek(); rung.isInGroup && first.DecodeTime+int64(first.Duration)-int64(rung.decodeShift) <= maxEndTime; first = rung.track.queue.peek() {
+		for first := rung.track.queue.peek(); rung.isInGroup && first != nil && first.DecodeTime+int64(first.Duration)-int64(rung.decodeShift) <= maxEndTime; first = rung.track.queue.peek() {
 			m.releaseVideo(index)
 		}
 	}

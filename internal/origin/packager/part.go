@@ -106,6 +106,7 @@ func (p *Packager) buildPayload(header media.Header, timeOffset int64, cut cut) 
 			video[index] = rung.frames[:count]
 			continue
 		}
+		rung.needsGap = rung.needsGap && len(rung.groupTail) > 0
 		if video[index] = rung.groupTail; count > 0 {
 			rung.markAbsent()
 		}

@@ -161,7 +161,8 @@ func (s *session) admitRungs() (isComplete bool) {
 	isComplete = true
 	for index := range s.rungs {
 		rung := &s.rungs[index]
-		rung.isPresent = rung.isPresent || rung.startsAt(s.cutTime)
+		rung.needsGap = rung.needsGap && !s.isAtAnchor
+		rung.isPresent = rung.isPresent || !rung.needsGap && rung.startsAt(s.cutTime)
 		isApproaching := rung.arrivedTime < s.cutTime-alignmentTolerance && s.cutTime-rung.arrivedTime <= maxRungSkew
 		isComplete = isComplete && (rung.isPresent || (!s.isAtAnchor && !isApproaching))
 	}

@@ -28,6 +28,8 @@ type track struct {
 	// isPresent reports that a rung continues the previous part, so that the next part waits for it. The queue of
 	// any other rung is empty or starts with a keyframe.
 	isPresent bool
+	// needsGap reports a loss since the rung's newest part. It stays absent until a gap or an anchor has marked that.
+	needsGap bool
 	// presentationTime is the highest one of the rung's frames in parts.
 	presentationTime int64
 	// groupTail holds the B-frames that were queued when the rung became absent, and that are presented before a frame in a
@@ -39,6 +41,7 @@ type track struct {
 func (t *track) addVideo(entry uint64, frame media.Frame) {
 	frame.Duration, t.arrivedTime = min(frame.Duration, partTarget), frame.DecodeTime
 	isContiguous := (t.isPresent || len(t.frames) > 0) && t.isNext(&frame) && !frame.FollowsLoss
+	t.needsGap = t.needsGap || t.isPresent && frame.FollowsLoss
 	if !isContiguous || (!t.isPresent && (frame.IsKeyframe || t.isTooLong())) {
 		t.markAbsent()
 	}
