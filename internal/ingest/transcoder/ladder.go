@@ -2,6 +2,7 @@ package transcoder
 
 import (
 	"math"
+	"slices"
 
 	"vaselka/internal/media"
 )
@@ -42,6 +43,10 @@ type rung struct {
 // fitLadder returns the rungs for a source, in ascending order. None is larger than the source, and all have its shape.
 func fitLadder(targets []media.RungTarget, source pictureSize) (rungs []rung) {
 	sourceSide, previousSide := max(source.shortSide(), int(float64(max(source.Width, source.Height))/maxAspectRatio)), 0
+	// The default lowest rung is for weak links. As the only rung, it would give its picture to every viewer.
+	if slices.Equal(targets, DefaultLadder) && float64(sourceSide&^1) < minSizeRatio*float64(targets[0].ShortSide) {
+		targets = targets[1:]
+	}
 	for _, target := range targets {
 		shortSide := min(target.ShortSide, sourceSide&^1)
 		if shortSide < target.ShortSide && float64(shortSide) < minSizeRatio*float64(previousSide) {

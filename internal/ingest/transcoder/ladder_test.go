@@ -26,3 +26,14 @@ func TestLadderKeepsTheShapeAndNeverUpscales(t *testing.T) {
 		assert.Equal(t, expected, actual, "source %v", source)
 	}
 }
+
+func TestOnlyRungOfASmallSourceHasTheQualityOfTheHigherRungs(t *testing.T) {
+	for source, expected := range map[pictureSize][]rung{
+		{320, 180}: {{pictureSize{320, 180}, 230_516}},
+		{444, 250}: {{pictureSize{444, 250}, 377_314}},
+		{480, 270}: {{pictureSize{426, 240}, 67_000}, {pictureSize{480, 270}, 423_486}},
+	} {
+		assert.Equal(t, expected, fitLadder(DefaultLadder, source), "source %v", source)
+	}
+	assert.Equal(t, []rung{{pictureSize{426, 240}, 67_000}}, fitLadder(DefaultLadder[:2], pictureSize{426, 240}), "a channel's own ladder keeps its caps")
+}
