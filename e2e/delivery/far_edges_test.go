@@ -3,7 +3,6 @@
 package delivery
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -68,7 +67,6 @@ var preloadHintPattern = regexp.MustCompile(`PRELOAD-HINT:TYPE=PART,URI="([^"]*/
 type farViewer struct {
 	channelURL string
 	rungs      []string
-	timeout    time.Duration
 
 	mutex                      sync.Mutex
 	requestCount, refusalCount int
@@ -78,7 +76,7 @@ type farViewer struct {
 }
 
 func (v *farViewer) fetch(path string) (response *http.Response, body string) {
-	response, err := (&http.Client{Timeout: cmp.Or(v.timeout, harness.WaitTimeout)}).Get(v.channelURL + path)
+	response, err := (&http.Client{Timeout: harness.WaitTimeout}).Get(v.channelURL + path)
 	if err != nil {
 		return &http.Response{}, ""
 	}
@@ -202,11 +200,11 @@ func TestRungThatDoesNotFitAFarLinkIsShedWhileOthersPlay(t *testing.T) {
 //ci:cores 4
 func TestFarEdgeDeliversEveryPartThatItLists(t *testing.T) {
 	if cluster := startFarEdges(t, scenario.NodeLink{RoundTrip: 150 * time.Millisecond, LossShare: 0.003, Mbps: 4}); cluster != nil {
-		assert.Empty(t, downloadListedParts(t, cluster, harness.WaitTimeout))
+		assert.Empty(t, downloadListedParts(t, cluster, 0))
 	}
 }
 
-//ci:extended the parts need up to a minute
+//ci:extended the parts need up to two minutes
 //ci:cores 4
 func TestFarEdgeDeliversListedPartsThatNeedLongerThanTheirWindow(t *testing.T) {
 	if cluster := startFarEdges(t, scenario.NodeLink{RoundTrip: 150 * time.Millisecond, Mbps: 1}); cluster != nil {
@@ -215,9 +213,10 @@ func TestFarEdgeDeliversListedPartsThatNeedLongerThanTheirWindow(t *testing.T) {
 }
 
 // downloadListedParts requests each new part that edge-1 lists for 1080p, which it must shed, and describes the requests that fail.
-func downloadListedParts(t *testing.T, cluster *launcher.Cluster, timeout time.Duration) (failures []string) {
+// It repeats a request that gets 503 for retryDuration.
+func downloadListedParts(t *testing.T, cluster *launcher.Cluster, retryDuration time.Duration) (failures []string) {
 	startFullChannels(t, cluster, "shop")
-	viewer := &farViewer{channelURL: formatChannelURL(cluster.FindNode("edge-1"), "shop"), timeout: timeout}
+	viewer := &farViewer{channelURL: formatChannelURL(cluster.FindNode("edge-1"), "shop")}
 	partPattern := regexp.MustCompile(`#EXT-X-PART:.*URI="([^"]*)"`)
 	isRequested, reasons := map[string]bool{}, map[string]bool{}
 	var downloads sync.WaitGroup
@@ -231,6 +230,9 @@ func downloadListedParts(t *testing.T, cluster *launcher.Cluster, timeout time.D
 				downloads.Go(func() {
 					start := time.Now()
 					response, _ := viewer.fetch(part[1]) //nolint:bodyclose // fetch closes it.
+					for response.StatusCode == http.StatusServiceUnavailable && time.Since(start) < retryDuration {
+						response, _ = viewer.fetch(part[1]) //nolint:bodyclose // fetch closes it.
+					}
 					if t.Logf("%s: status %d after %v", part[1], response.StatusCode, time.Since(start)); response.StatusCode != http.StatusOK {
 						viewer.mutex.Lock()
 						defer viewer.mutex.Unlock()

@@ -19,6 +19,9 @@ A trace of the parent, the shed rungs and each lane's rate showed five causes:
 | Requests are held too | 3 of 14 | 10 or more | 8.5 s |
 | All five | 9 of 9, after 4 to 21 s | 0 | about 1.4 s |
 
+**Failed attempt.** Requests were first held for 2 minutes too. In further runs on a busy machine the last part needed 47 and 100 s, and the server reset the connections that had had no output for 30 s.
+A request now gets 503 after 16 s as before, or after 4 s if the rung has not been shed yet, and its repetition finds the record.
+
 | Not built | Why |
 |---|---|
 | List a part only when its bytes have arrived | Playlists could not be fresh within 600 ms, and an unwatched rung could not be listed at all. |
@@ -29,4 +32,4 @@ A trace of the parent, the shed rungs and each lane's rate showed five causes:
 requested parts within 2 minutes. A lane has 16 fetches at once, and the parts behind those must be asked for while the parent still has them.
 
 **Tests.** `TestRecordStaysUntilItsShedRungHasCrossedANarrowLink`, `TestFarEdgeKeepsARelayWhoseLinkHasABacklog`, `TestTrialDoesNotPassWhileNothingIsPushed`,
-`TestListedPartOfAShedRungIsHeldUntilItArrives`, and `TestFarEdgeDeliversListedPartsThatNeedLongerThanTheirWindow` on the real link. Its client waits for 2 minutes, where the expected failure waited for 30 s.
+`TestListedPartOfAShedRungIsHeldUntilItArrives`, and `TestFarEdgeDeliversListedPartsThatNeedLongerThanTheirWindow` on the real link. Its client repeats a request after a 503, which the expected failure did not.

@@ -52,7 +52,7 @@ func TestListedPartOfAShedRungIsHeldUntilItArrives(t *testing.T) {
 		stream := f.get(mediaPath + "100.1.m4s")
 		f.advanceConfirmed(2 * mediaHold)
 		f.advance(time.Second) // The link's queue delays some barriers.
-		f.advanceConfirmed(media.Retention)
+		f.advanceConfirmed(mediaHold)
 		f.setWindow(f.log.Records)
 		f.requireBody(stream, http.StatusOK, formatParts("100.1"))
 	})

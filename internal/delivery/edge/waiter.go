@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"vaselka/internal/delivery/edge/admission"
-	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
@@ -105,7 +104,7 @@ func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outc
 		return outcomeCanceled
 	case !w.isExpired(now):
 		return outcomeHeld
-	case w.hasRequestedPayload && current.ShedRungs != 0 && now.Sub(current.ConfirmedAt) < mediaHold && now.Sub(w.arrival) < fanout.MaxShedRetention:
+	case w.hasRequestedPayload && current.ShedRungs != 0 && now.Sub(current.ConfirmedAt) < mediaHold && now.Sub(w.arrival) < media.Retention:
 		w.deadline = now.Add(media.PartTarget) // The payload is queued on a link that works, but may delay some barriers.
 		return outcomeHeld
 	case current.IsSuspended:
