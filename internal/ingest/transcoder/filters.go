@@ -47,9 +47,13 @@ func (j *job) buildDecoderGraph() string {
 
 // buildLadderGraph scales each rung from the next higher one, which costs less than from the source.
 func buildLadderGraph(rungs []rung) string {
-	graph := "[0:v]"
+	graph, scaler := "[0:v]", ladderScaler
+	if len(rungs) == 1 {
+		// Such a channel usually has no viewer, so it gets the cheapest scaler.
+		scaler = "flags=area"
+	}
 	for index, output := range slices.Backward(rungs) {
-		if graph += fmt.Sprintf("scale=%d:%d:%s,setsar=1", output.Width, output.Height, ladderScaler); index > 0 {
+		if graph += fmt.Sprintf("scale=%d:%d:%s,setsar=1", output.Width, output.Height, scaler); index > 0 {
 			graph += fmt.Sprintf(",split[rung%d][lower%[1]d];[lower%[1]d]", index)
 		}
 	}
