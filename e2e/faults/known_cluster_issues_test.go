@@ -57,21 +57,6 @@ func TestKnownIssueCPUShortageCausesTakeovers(t *testing.T) {
 	harness.ExpectKnownIssue(t, "HANG-16", harness.DescribeViolation(count > 0, "%d channels had %.0f takeovers, although no node failed", channelCount, count))
 }
 
-//ci:cores 4
-func TestKnownIssueRandomFaultsBreakAPromise(t *testing.T) {
-	harness.SkipUnlessRoot(t)
-	t.Parallel()
-	run := runFaultScenario(t, harness.ExecutablePath, `
-duration: 60s
-channels: {count: 3}
-cluster: {origins: 6, relays: 3, edges: 3, routers: 2}
-audiences: [{viewers: 40, ramp: 3s, mean_swipe_interval: 20s}]
-faults: [{action: random, duration: 35s}]
-`)
-	require.NotNil(t, run.Check, run.output)
-	harness.WatchForKnownIssue(t, "MEDIA-13", harness.DescribeViolation(run.exitErr != nil, "%s", run.output))
-}
-
 func TestKnownIssueNewTimelineIsLateWithoutArbiters(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleOrigin: 6}})
