@@ -10,6 +10,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | Whole system | [Baseline](baseline.md) | What did the first complete pipeline achieve? |
 | | [Peak load](peak-load.md) | What did each large run break? |
 | | [System cost](system-cost.md) | What does a long tail cost, and what do batches and timer slack save? |
+| | [Many channels](many-channels.md) | How many small channels survive the loss of a zone on one machine? |
 | | [Many machines again](scale-after-the-redesigns.md) | What did the redesigns do on hosts that withhold CPU time? |
 | | [Helm chart](kubernetes.md) | Which workloads and upgrades are safe on Kubernetes? |
 | Regions | [Loss of a region](region-loss.md) | What fences a lost region, and how does a takeover use a distant etcd? |

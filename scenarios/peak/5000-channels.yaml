@@ -1,4 +1,5 @@
-# 5,000 channels with a fiftieth of the bytes, and 54 nodes, through the loss of a zone. Run it with `vaselka bench` on 32 cores.
+# 5,000 channels with a fiftieth of the bitrate, and 54 nodes, through the loss of a zone. Run it with `vaselka bench` on one machine.
+# 32 cores are too few; see journal/many-channels.md.
 duration: 50s
 protocol: http2-tls
 channels: {count: 5000, ladder_kbps: [6, 14, 28, 56, 100]}
