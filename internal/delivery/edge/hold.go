@@ -10,10 +10,13 @@ import (
 )
 
 // A stall that spans the end of a hold delays the answer by its length, and stalls come in series. So a worker that has
-// stalled holds blocking requests for less time. The hold is also its scheduler's budget. See journal/deadline-scheduler.md.
+// stalled holds blocking requests for less time. The hold also sets its scheduler's budget. See journal/deadline-scheduler.md.
 const (
 	// A hold below minBlockingHold prevents few more late answers, and causes 75% more 503s.
 	minBlockingHold = 100 * time.Millisecond
+	// Below minSchedulerBudget, every answer would be due at once, and would need a write apart from its part. It is below
+	// eventloop.StarvedBudget (journal/starved-edges.md).
+	minSchedulerBudget = 280 * time.Millisecond
 	// minRecordedStall exceeds the scheduling delays of an idle machine. maxRecordedStall is all that one pause can take
 	// from the hold, which then still covers a part that is 100 ms late.
 	minRecordedStall = 20 * time.Millisecond
@@ -98,6 +101,6 @@ func (s *shard) updateHold(now time.Time) {
 			list.shortenBlockingHolds(reduction)
 		}
 	}
-	s.worker.SetBudget(s.stalls.blockingHold())
+	s.worker.SetBudget(max(s.stalls.blockingHold(), minSchedulerBudget))
 	s.isStarved.Store(s.stalls.isStarved())
 }

@@ -62,7 +62,9 @@ func TestStarvedWorkerReportsNoSpareCapacityAndRecovers(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.joinViewers(4)
 		f.stallRepeatedly()
-		require.Equal(t, minBlockingHold, f.budget)
+		require.Equal(t, minBlockingHold, f.shard.stalls.blockingHold())
+		require.Equal(t, minSchedulerBudget, f.budget)
+		require.Less(t, f.budget, eventloop.StarvedBudget)
 		require.Equal(t, 3, f.report().ViewerCapacity)
 		f.joinViewers(1)
 
