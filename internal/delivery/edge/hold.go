@@ -91,20 +91,12 @@ func (s *shard) selectStarvedResponse() *httpserver.Response {
 	return busyResponse
 }
 
-func (s *shard) getBlockingHold() time.Duration {
-	if s.isNearlyFull {
-		return s.stalls.blockingHold()
-	}
-	return max(s.stalls.blockingHold(), eventloop.StarvedBudget)
-}
-
 func (s *shard) updateHold(now time.Time) {
-	previousHold := s.getBlockingHold()
-	s.isNearlyFull = s.admission.IsNearlyFull()
+	previousHold := s.stalls.blockingHold()
 	if stall := s.stalls.recordTick(now); stall > 0 {
 		s.edge.metrics.stalls.Observe(stall.Seconds())
 	}
-	if reduction := previousHold - s.getBlockingHold(); reduction > 0 && s.stalls.isStarved() {
+	if reduction := previousHold - s.stalls.blockingHold(); reduction > 0 && s.stalls.isStarved() {
 		for _, list := range s.waitLists {
 			list.shortenBlockingHolds(reduction)
 		}

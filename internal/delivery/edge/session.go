@@ -190,7 +190,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 			pending.variant |= variantUndated
 		}
 	}
-	pending.deadline = request.EarliestArrival.Add(pending.hold(s.shard.getBlockingHold()))
+	pending.deadline = request.EarliestArrival.Add(pending.hold(s.shard.stalls.blockingHold()))
 	if pending.grant = granted; target.IsLongHold && pending.variant&variantBlocking != 0 {
 		pending.deadline = request.EarliestArrival.Add(longHold)
 	}

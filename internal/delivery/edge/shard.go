@@ -40,7 +40,6 @@ type shard struct {
 	lastReport          time.Time
 	stalls              holdEstimator
 	sharedHeads         map[sharedHeadKey]*httpserver.Head
-	isNearlyFull bool
 	starvedRefusalCount uint64
 	// isStarved is the only member that other goroutines read.
 	isStarved atomic.Bool

@@ -109,7 +109,7 @@ func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outc
 		return outcomeHeld
 	case current.IsSuspended:
 		return w.fail(suspendedResponse)
-	case isStarved && w.list.shard.isNearlyFull && current.isFresh(now):
+	case isStarved && current.isFresh(now):
 		return w.fail(w.list.shard.selectStarvedResponse())
 	case current.isFresh(now):
 		return w.fail(notReadyResponse)

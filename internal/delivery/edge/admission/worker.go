@@ -118,12 +118,6 @@ func (w *Worker) FairBitrate() float64 {
 	return min(w.load.Load().processor.fairBitrate, w.controller.Status().linkFairBitrate)
 }
 
-// IsNearlyFull reports that the worker's viewers exceed the processor's target even on the lowest rung.
-func (w *Worker) IsNearlyFull() bool {
-	load := w.load.Load()
-	return load.demand.viewerCount > starvedTarget*load.processor.minRateCapacity
-}
-
 // Update must be called every UpdateInterval.
 func (w *Worker) Update(now time.Duration, usage Usage) {
 	status, fairBitrate, load := w.controller.Status(), w.FairBitrate(), new(workerLoad)
