@@ -61,10 +61,10 @@ With the scaler, that rung gains 0.25 dB on the tuning clips in 9% fewer bits, a
 |---|---|---|
 | `subme=9` and `trellis=2` together | 6% of the bits | 1.4 to 1.6 times the CPU. On a fixed number of cores, fewer channels would get the high effort, and a 1080p rung that is too slow falls back to the normal one. |
 | A CRF higher by 2 on scaled rungs, and lower by 0.5 on the top one | 6% of the unweighted bits | It gains nothing by the viewers' weights. |
-| AQ at the normal effort | 0.2 dB of SSIM, for 1% more bits | 1.69 to 1.83 cores instead of 1.54 to 1.64, which misses the goal for cores |
+| AQ at the normal effort | 0.2 dB of SSIM, for 5% more bits | 1.69 to 1.83 cores instead of 1.54 to 1.64, which misses the goal for cores |
 | A buffer of 0.8 s on the lowest rung | 0.3 dB | Its largest part grows by 30%, on the links that decide deal reach. |
 
-The scaler costs 0.03 cores. **One reference frame** instead of two pays for it: the normal effort takes about 9% less CPU and, against my guess, 3% fewer bits. The high one loses 0.04 dB. All efforts must have the same number, to share an init section.
+The scaler costs 0.03 cores, so a channel that encodes only its lowest rung keeps `area`: 0.61 Zen 3 cores instead of 0.66. **One reference frame** instead of two pays for it in the others: the normal effort takes about 9% less CPU and, against my guess, 3% fewer bits. The high one loses 0.04 dB. All efforts must have the same number, to share an init section.
 
 ## Result
 
@@ -74,6 +74,8 @@ The scaler costs 0.03 cores. **One reference frame** instead of two pays for it:
 | **High effort** | 0.74, +0.57, +0.17 | 0.66, +0.29, -0.09 |
 | Normal effort, before | 0.94, -0.13, -0.45 | 0.91, -0.29, -0.70 |
 | **Normal effort** | 0.92, +0.44, -0.08 | 0.86, +0.12, -0.43 |
+
+Interpolated between rate factors to the SSIM of `219071b`, the high effort went from 0.90 to 0.64 of the bits, and from 0.87 to 0.70 by the viewers' weights. The default follows the latter, stricter measure.
 
 Each clip, unweighted:
 
@@ -90,3 +92,27 @@ Each clip, unweighted:
 
 The goal of 0.5 is missed. Three held-out clips stay at their caps, where a better encoder gains quality instead of bits. A rate factor that follows each scene's slope would move bits from them to the calm clips, but ffmpeg can change it only by a
 restart of the encoder. Keyframes take a fifth of all bits and half of those of a 1080p rung with a steady scene, and the segments of 1 s fix their interval.
+
+## Cores
+
+On a quiet Zen 3 machine, in three alternating runs of 14 s, `219071b` took 2.48 to 2.83 cores. The earlier settings took 1.57 to 1.70, the new ones with two references 1.54 to 1.64, and their high effort 3.06 to 3.30.
+Those ran side by side, and `219071b` alone. The [later runs](../docs/reference/measurements.md#transcoding) with one reference were on a busy machine, where the ratio is better, so the capacity guide allows 1.1 and 2.2 cores.
+With a load of 60 to 100 on 32 cores, the high effort fell back to the normal one in two of three runs.
+
+## Deal reach
+
+The new parts give the simulated browser 0.5 points over those of `219071b`, as the earlier ones did. Chromium gained 0.1 points, with a standard error of 0.3, and 29% of declared bitrate. Its host has no clock, for which the simulation
+predicts 0.3. The goal of 1 point is out of a useful ladder's reach:
+
+| Simulated browser, high effort, three seeds | Deal reach |
+|---|--:|
+| Parts of `219071b` | 94.85% |
+| **The default ladder** | 95.34% |
+| A lowest rung of 100 kbit/s | 95.52% |
+| Only the default lowest rung, for every viewer | 95.60% |
+| A lowest rung of 63 kbit/s, which is its audio and container | 95.82% |
+
+## Small sources
+
+A host of under 264 lines had only the lowest rung, scaled down further: 43 kbit/s of video at 320x180, for every viewer. Its only rung now has the cap of 360p, scaled to its size, which is 231 kbit/s there. Such a channel gives up the
+deal reach of the lowest rung. A second, smaller rung would keep both, and was not built. A channel's own ladder keeps its caps.
