@@ -78,3 +78,15 @@ Three alternating pairs at full size then compared the two weights, with the fin
 | 28 | 54%; 0.8. Then 29%; 5.3. Then 50%; 1.1. | Invalid: 72%, and 69% with 372 late answers. Then 86%. |
 
 The higher weight looks better, but one valid pair of crowds does not show that it keeps the 600 ms of P3. It is the next thing to measure.
+
+## Two fixes that break P3
+
+Four rounds of the crowd's test ran three variants side by side, on ten cores each. The second lets a due answer take media of any size along while no answer is 400 ms old.
+
+| Variant | Playing viewers' bitrate | Runs with late answers | Pause, 6,300 to 7,200 viewers: bitrate kept; points lost |
+|---|---|--:|---|
+| **Unchanged** (kept) | 58, 37, 86, 52% | 0 | 44%; 1.7 |
+| A weight of 28 for the burst | 86, 67, 86, 61% | 2 | 34%; 1.0 |
+| Large parts in due writes | 74, 53, 77, 57% | 2 | 43%; 1.4. Then 49%; 1.2. |
+
+Both help the playing viewers in three rounds of four, and both were late in the two rounds in which they kept the most. Neither passed the test once, so the goal of 80% is still missed.
