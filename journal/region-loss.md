@@ -84,6 +84,7 @@ A write takes from one round trip to the leader's nearest member to 420 ms, with
 | Not isolated | The campaign began 0.68 s after a pause. Raft's own timeout of 0.5 to 1 s can have ended by then, and a pre-candidate ignores the message that starts a campaign. | With regions, Raft's timeout is 1 to 2 s. A failure that the heartbeats do not show takes that much longer. |
 
 Together they reduced the longest interval of four pauses from 3.24 to 1.77 s. That is one run each, and both were invalid, with a timer delay of 70 to 77 ms.
+In one valid run each, `regions.yaml` then had 1.20 s for a zone, and `region-leader.yaml` 1.39 s for kills and 1.64 s for pauses. Both misses were pauses of the central member.
 
 **What is left** when the leader is in the central region: 0.2 s to notice an exit or 0.55 s for a silence, then 250 ms each for the vote, the first entry and the write, and up to 200 ms of the part's own duration.
 That is 1.15 or 1.5 s before any handshake, sync or fan-out, and a follower that lacks an entry adds 250 ms. A silence therefore cannot meet 1.5 s with this design.

@@ -32,3 +32,6 @@ a wait for an operator, so the case remains.
 100 to 400 ms when other work delayed the processors or the shared disk. All its steps grew together, and no timer or retry was involved. It needs four syncs in turn: the intent, the copy, the next generation and the first commit.
 
 Omitting the intent, as with regions, would save about a third. It was not built: a reset connection makes a working writer look failed, and a seal in the first 2 s of an outage of etcd would stop that channel until etcd returns.
+
+With four cores to itself and no change to that path, `origin-pause.yaml` had at most 623 ms. `origin-crash.yaml` had 391 ms in 20 kills, and missed its target with 423 ms in one of five power losses.
+There the takeovers began 110 ms after the fault, took 26 to 44 ms, and the rest was not traced.
