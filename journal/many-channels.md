@@ -17,6 +17,8 @@ Each is a single run on a quiet virtual machine with 32 cores and files in memor
 | 3,000; 18, 54; 2,000 | 14.4; 7.2 | 135 | 95.8%; 86.3% | 30 | Invalid, with 477 suspensions |
 | 2,000; 18, 54; 2,000 | 10.4; 5.5 | 26 | 96.2%; 93.5% | 18 | Invalid |
 | 1,800; 6, 39; 1,800, as six processes of `bench machine` with five cores each | 4.1; 3.6 | 3 | 96.15%; 95.2% | 24 | **Passes** |
+| The same again, with 1.6% of the CPU time stolen | 4.6; 3.8 | 3 | 96.05%; 93.6% | 84 | **Passes**, barely |
+| 3,000; 6, 39; 1,800, likewise | 7.7; 5.8 | 3 | 94.3%; 82.5% | 192 | Valid, with no violation, and fails |
 
 **5,000 do not fit.** The limit is CPU time: an origin needs 0.0023 cores per channel with four cores to itself, and 0.005 when 18 of them share a busy machine, where the Go scheduler has 16% of their
 profile. The synthetic encoders and the audit need 0.0015. The 5 s after the loss take 1.8 times the origins' steady time. Control nodes took 0.5 to 2.1 cores together, and the start took 14 to 32 s.
@@ -30,11 +32,13 @@ profile. The synthetic encoders and the audit need 0.0015. The 5 s after the los
 
 ## What remains in the servers
 
-- **Takeovers queue.** With 300 channels per origin, five times the default capacity, the slowest took between 1 and 3 s, and delivery p99 was 709 ms in the 5 s after the loss. Every run lost some frames, and marked them.
+- **Takeovers queue.** With 300 channels per origin, five times the default capacity, encoders were back 1.3 s after the first takeover at the median and 3.0 s at most, and delivery p99 was 709 and 1,104 ms in the 5 s after the loss.
+  With 500 per origin, that took 4.6 and 9 s. Half of the channels went to a store that found them abandoned, and their encoders were then forwarded for 5 s.
+- **Every run lost frames,** and marked them. The cause is not established. No encoder of the second passing run came over 0.5 s after its new writer or over 3 s after the first takeover, so neither the loss timeout nor the replay's limit of 4 s explains it.
 - **Lists of headers are a third of the recovery's extra work** (400 channels on three cores). Each holder decodes its 80 stored headers and encodes them again for each repair, and the receiver decodes them.
   Their messages grew by doubling, which was a seventh of the garbage and is fixed. Sending the stored bytes would save about 7% of that time (estimated), and was not built.
 
 ## 20,000 channels
 
-`scenarios/peak/20000-channels.yaml` has not run. From the passing run, 370 channels and 500 viewers need 1.7 cores on a machine, and about 3.2 on a survivor in the first 5 s after the loss. A busy host can double that, and the network
-takes 0.7. Hence 54 machines with 8 cores (extrapolated). etcd would then have eleven times that run's takeovers, which is the open question.
+From the first passing run, 370 channels and 500 viewers need 1.7 cores on a machine, and about 3.2 on a survivor in the first 5 s after the loss. We extrapolated that 54 machines with 8 cores hold `scenarios/peak/20000-channels.yaml`.
+**That was wrong.** With a fifth of their CPU time stolen, [54 machines did not hold it](scale-after-the-redesigns.md), and at 8,000 channels their origins took 0.0068 cores per channel, three times the figure above.

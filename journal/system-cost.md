@@ -119,6 +119,20 @@ Failover had 40 channels on four origins, in four clusters of each version at on
 
 The ranges overlap, and that sample cannot resolve a difference under about 100 ms. Both versions exceed the 400 ms of a kill with ten channels per origin. On busy shared cores, both took up to 1.5 or 1.7 s.
 
+## A second look
+
+`984864fe` ran against `219071b` in the same way. No server was made cheaper in between, and **both goals remain missed**.
+
+| Scenario | Viewers per server core, old | New | Ratio | kbit/s, old and new | Delivery p99, ms | Generator over edges |
+|---|--:|--:|--:|---|---|--:|
+| 4,000 viewers on 120 channels | 607, 576, 628 | 926, 869, 1,005 | **1.53, 1.51, 1.60** | 2,640 to 2,780; 2,920 | 21 to 50; 42 to 51 | 1.43 to 1.50 |
+| 6,000 viewers on 4 channels | 1,714, 1,711, 1,726 | 2,350, 2,299, 2,424 | **1.37, 1.34, 1.40** | 3,050; 3,160 | 55 to 67; 33 to 40 | 1.14 to 1.16 |
+
+Deal reach agreed within 0.2 points, except in the second pair of 120 channels, where the release had 92.8% against 94.8%. Origins took 0.013 to 0.015 cores per channel.
+
+New profiles of every role had no avoidable item above 5% of a role but the Go scheduler, with 15% of an origin. With 10 viewers per channel, 18% of an edge receives its channels, of which two thirds are paid per byte,
+and 6% builds playlists; a ratio of 1.3 allows 23% for everything. Each remaining idea was estimated at 1 to 2% of an origin, and none was built: sharing decoded ladders, not cloning frames or stored headers, and holding frames without an acknowledgement.
+
 ## The second execution
 
 It had two faults. It used the resolved path, so a node that was started through a symbolic link changed its process name. And Go's `Exec` lowers the soft `RLIMIT_NOFILE` to the inherited one

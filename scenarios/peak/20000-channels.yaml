@@ -1,5 +1,6 @@
 # 20,000 channels with a fiftieth of the bitrate, through the loss of a zone. The peak lasts from 50 s.
-# Run it with `vaselka bench machine --viewer-cores 1 --calibration 0s` on 54 machines.
+# Run it with `vaselka bench machine --viewer-cores 1 --calibration 0s`.
+# 54 machines with 8 cores, whose hosts withheld a fifth of the CPU time, did not hold it; see journal/many-channels.md.
 duration: 96s
 protocol: http2-tls
 channels: {count: 20000, ladder_kbps: [6, 14, 28, 56, 100]}
