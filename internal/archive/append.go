@@ -122,9 +122,6 @@ func (r *Recording) Append(ctx context.Context, batch Batch) (next *Recording, i
 // takes only the dates, the cues and the usage.
 func (r *Recording) addSegment(ctx context.Context, segment Segment, source SourceSegment) error {
 	descriptor, isCounted := source.Describe(), false
-	if len(r.Ladder) == 0 && len(segment.Extents) == 0 { // A channel that records no media records no speech either.
-		segment.Captions = nil
-	}
 	if r.IsThinned {
 		thinned, _ := segment.keepRung(r.thinnedRung)
 		segment = *thinned

@@ -47,10 +47,4 @@ func TestCaptionsAreKeptWithTheMediaThroughThinning(t *testing.T) {
 	require.Equal(t, "en", recording.Ladder.GetCaptionLanguage())
 	segments := listSegments(t, recording)
 	require.Equal(t, [][]media.Caption{nil, {caption}}, [][]media.Caption{segments[0].Captions, segments[1].Captions})
-
-	for _, record := range log.Records {
-		record.Payload, record.OmittedRungs = nil, 1<<len(record.Ladder)-1
-	}
-	historyOnly, _ := archivetest.Open(t)
-	require.Empty(t, listSegments(t, archivetest.Write(t, historyOnly, testID, "shop", log.Records))[1].Captions, "a recording without media")
 }

@@ -184,7 +184,10 @@ func (a *assembler) take(now time.Time, selectRungs func(uint64, media.Ladder) m
 		// The last records of a broadcast that has vanished are all that there is. Those before a hole are not.
 		result.IsMediaLost = len(missing) > 0 || !hasAllRecords && segment.successor != nil && segment.successor.Timeline == segment.timeline
 		for index, record := range result.Records {
-			result.Records[index] = selectRecord(record, selectRungs(segment.channelID, record.Ladder), result.IsMediaLost)
+			rungs := selectRungs(segment.channelID, record.Ladder)
+			if result.Records[index] = selectRecord(record, rungs, result.IsMediaLost); rungs == 0 {
+				result.Records[index].Captions = nil // A channel that records no media records no captions either.
+			}
 		}
 		taken, a.takenCounts[segment.segmentKey] = append(taken, result), len(segment.records)
 		return true
