@@ -12,6 +12,7 @@ import (
 
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/httpserver"
 )
 
 func (f *fixture) fetchConfirmed(name string) *fakeStream {
@@ -67,5 +68,28 @@ func TestEveryNameThatTheCaptionsListIsServedFromHeaders(t *testing.T) {
 		f.requireHeld(hinted)
 		f.publishParts(1)
 		f.requireBody(hinted, http.StatusOK, string(hls.RenderCaptions(nil, 0)))
+	})
+}
+
+func TestMultivariantPlaylistHasNoSubtitlesForFFmpeg(t *testing.T) {
+	runShieldFixture(t, Config{}, func(f *fixture) {
+		record := f.log.AppendParts(1)
+		record.Ladder = slices.Clone(record.Ladder)
+		record.Ladder.InheritCaptions(media.Ladder{{CaptionLanguage: "en"}})
+		f.setWindow(f.log.Records)
+		for _, expected := range []struct {
+			target, userAgent string
+			hasSubtitles      bool
+		}{
+			{"/live/shoes/index.m3u8", "Lavf/63.1.100", false},
+			{"/live/shoes/index.m3u8", "Mozilla/5.0", true},
+			{sharedPrefix + "/live/shoes/index.m3u8", "libmpv", false},
+			{sharedPrefix + "/live/shoes/index.m3u8?attempt=107", "libmpv", true}, // A cache gives this response to any client.
+		} {
+			stream := f.getThroughCDN(expected.target, func(request *httpserver.Request) { request.UserAgent = expected.userAgent })
+			f.advanceConfirmed(200 * time.Millisecond)
+			require.Contains(f, stream.body(), "#EXT-X-STREAM-INF", "%+v", expected)
+			require.Equal(f, expected.hasSubtitles, strings.Contains(stream.body(), "SUBTITLES"), "%+v", expected)
+		}
 	})
 }

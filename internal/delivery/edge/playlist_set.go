@@ -21,6 +21,7 @@ const (
 	variantDelta
 	variantCompact
 	variantUndated
+	variantWithoutSubtitles
 	// variantNextPart replaces the playlist by an hls.NextPart, which is too short to compress.
 	variantNextPart
 	variantCount = 1 << iota
@@ -161,7 +162,9 @@ func (s *playlistSource) buildBody(variant playlistVariant) []byte {
 
 func (s *playlistSource) render() []byte {
 	if s.rung == "" {
-		return hls.BuildMultivariantPlaylist(s.set.last.Ladder, "").Render()
+		playlist := hls.BuildMultivariantPlaylist(s.set.last.Ladder, "")
+		playlist.OmitsSubtitles = s.variant&variantWithoutSubtitles != 0
+		return playlist.Render()
 	}
 	buildPlaylist := hls.BuildMediaPlaylist
 	if s.variant&variantCompact != 0 {

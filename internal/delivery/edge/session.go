@@ -189,6 +189,8 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		} else if frontend.IsChromiumMediaLoader(request) {
 			pending.variant |= variantUndated
 		}
+	} else if resource.Kind == hls.ResourceMultivariant && frontend.IsFFmpeg(request.UserAgent) && (shared == nil || !shared.isReusable) {
+		pending.variant |= variantWithoutSubtitles
 	}
 	pending.deadline = request.EarliestArrival.Add(pending.hold(s.shard.stalls.blockingHold()))
 	if pending.grant = granted; target.IsLongHold && pending.variant&variantBlocking != 0 {
