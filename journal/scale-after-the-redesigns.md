@@ -75,3 +75,8 @@ admission keeps too much bitrate, or the 1 ms of timer slack adds up. An edge th
 
 **Question.** Do 18 machines carry 12,000 viewers each through the loss of a zone, in a valid run? One machine cannot show the spread between hosts, which decided every earlier run.
 Only a pass justifies 250 machines. Each cluster runs `3m` scaled by 18/250, alternately with `219071b`.
+
+## 20,000 channels
+
+**Question.** Do etcd, the routers and the takeovers hold with 20,000 channels, a third of which lose their writer at once? One machine has the CPU time for under 5,000.
+At 0.007 cores for each channel's origins and encoder, and half as much again in reserve for the loss, that takes 54 machines.
