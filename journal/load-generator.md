@@ -210,7 +210,7 @@ of 2 ms in every second but the two after an edge's death, which had 64 and 72 m
 - While input waited in the loop, its viewer's timers ran the model past it. That visit was wasted, and the input then entered the model late.
 - The backlog flag came from the oldest entry of the loop's queue. Once timers did the reads, that queue held only stale entries and lost 64 per iteration, so the flag outlasted the backlog.
 
-A timer now leaves such a viewer to its read, and only writes what is due. It reads a connection whose own input has waited for 200 ms, so a loop that cannot keep that bound still has late timers.
+In `3bb49d28`, a timer left such a viewer to its read, and only wrote what was due. It read a connection whose own input had waited for 200 ms.
 This is the skipping that was [declined above](#a-loop-that-stays-saturated), with that bound. **Its cost:** a request that the player would have made on that timer leaves with the read, up to 200 ms later,
 and `socket_delay` shows that, but `timer_delay` does not.
 
@@ -223,6 +223,9 @@ Each pair ran at once against the same three edges, with 360p and 2% verified, o
 | 1,000 viewers each, and edges that are stopped for 40% of the time | 0.276 → 0.282 | 6 → 7 | Equal within 0.1 points |
 
 So the gain is 3 to 4% where sockets queue, and a saturated loop remains invalid. A part of 360p still costs about 45 µs.
+
+**The skipping was taken out again.** The timer delay decides whether a run is valid, and it no longer covered those requests, so the change lowered the gauge without making the viewers punctual.
+Timers run the model on time as before. Only the bound for each connection remains, in place of the loop's flag. The runs of `4ee43567` to `7d0eadd7` were judged with the skipping.
 
 | Also tried | Result | Kept |
 |---|---|---|
@@ -243,7 +246,7 @@ The load generator takes three shortcuts. They apply to HTTP/2 under the `stream
 | Difference | Effect |
 |---|---|
 | A viewer that has no request at the edge, or waits only for the next part, runs up to 190 ms ahead. It writes its requests for that part early and together. | The edge holds them for longer and reads fewer packets. A lost connection reaches the player up to that much later. |
-| Input enters the TCP model at the poll that reported it, and the viewer's timers wait up to 200 ms for that read | The load generator's read backlog shows in `socket_delay`, and not as a slow link or in `timer_delay` |
+| Input enters the TCP model at the poll that reported it | The load generator's read backlog shows in `socket_delay`, and not as a slow link |
 | While timers are 50 ms late, a viewer with an open connection does not dial another | An overloaded load generator causes no connection storm; the report counts these attempts |
 
 To save CPU, set `verified_share` below 1. Cleartext HTTP/2 viewers then check only that share of the later copies in full, chosen at

@@ -80,12 +80,6 @@ func (l *lookahead) nextFlushTime() time.Duration {
 	return l.flushTime
 }
 
-func (l *lookahead) flushIfDue(now time.Duration) {
-	if l.nextFlushTime() <= now {
-		l.flush()
-	}
-}
-
 func (l *lookahead) flush() {
 	if l.waitingConn != nil {
 		l.waitingConn.Flush()

@@ -127,27 +127,20 @@ func (s *session) recordSwipe(ended report.ViewerResult) {
 	}
 }
 
-// wake never runs the model past input that has already arrived, which the player would take for silence. It leaves the
-// viewer to that read's turn, because a second visit would prolong the burst. After maxInputWait the timer reads, so the
-// timer delay shows a loop that cannot keep that bound.
+// wake runs the model when its timer is due, so that the timer delay covers every action of a viewer. It first reads input
+// that has waited for maxInputWait, which the player would take for silence. In an ordinary burst, that would only delay the other timers.
 func (s *session) wake() {
 	w := s.worker
-	w.selectSession(nil)
-	hasInput := false
-	if s.actionTime <= w.now && s.runsAhead {
-		var inputStart time.Time
-		if inputStart, hasInput = s.transport.findQueuedInput(); hasInput {
-			s.actionTime = inputStart.Sub(w.config.StartTime) + maxInputWait
-		}
-	}
-	if s.actionTime > w.now {
-		// At most a write is due, which needs none of the viewer's state.
-		s.lookahead.flushIfDue(w.now)
-		s.wakeTimer.Set(min(s.actionTime, s.lookahead.nextFlushTime()))
+	if w.selectSession(nil); s.actionTime > w.now {
+		// Only a write is due, which needs none of the viewer's state.
+		s.lookahead.flush()
+		s.wakeTimer.Set(s.actionTime)
 		return
 	}
-	if w.selectSession(s); hasInput {
-		s.transport.handleQueuedInput()
+	if w.selectSession(s); s.runsAhead {
+		if inputStart, hasInput := s.transport.findQueuedInput(); hasInput && w.now-inputStart.Sub(w.config.StartTime) >= maxInputWait {
+			s.transport.handleQueuedInput()
+		}
 	}
 	s.catchUp()
 }
