@@ -107,3 +107,8 @@ Twelve browsers that start together compete for the processor, so the first row 
 | 450 kbit/s with round trips of 60 to 200 ms, 24 visits of 40 s on the shared machine | 1.62 | 1.33 | 2.5 |
 
 At 450 kbit/s, deal reach was 99.7%, and the first picture took 2.0 s at p95.
+
+## A new sample
+
+`aa7abf06` ran `scenarios/browser.yaml` with four viewers on two cores of a busy machine, for the seeds 7001 to 7023. One run was invalid, because the shaper was late with 1.03% of its packets.
+The other 88 viewers had 94.01% of a ceiling of 95.41%. The standard error of that distance is 0.42 points, over runs, so the sample cannot tell it from the earlier 1.95. The page has grown from 22 to 29.5 kB.

@@ -86,14 +86,14 @@ The wrong guess was that batches would also help the edges, by warming their cac
 ## Against the release
 
 `219071b` and `7c8aa72d` ran side by side on a quiet machine of 32 cores, each with 8 for its servers, and changed sides between pairs. The release's viewers are those of `bdd65459`, which prefetch as its page did.
-That is the comparison of two products. The release's servers with today's player, which does not play the next channel unseen, show what the servers alone have gained.
+That is the comparison of two products. The release's servers with the current player, which does not play the next channel unseen, show what the servers alone have gained.
 
 | Scenario | Viewers per server core, old | New | Ratio | Goal | kbit/s, old and new | Delivery p99, ms |
 |---|--:|--:|--:|--:|---|---|
 | 4,000 viewers on 120 channels | 576, 615, 637 | 855, 949, 979 | **1.48, 1.54, 1.54** | 2 | 2,770; 2,930 | 23 to 45; 40 to 48 |
 | 6,000 viewers on 4 channels | 1,468, 1,714, 1,717 | 2,095, 2,274, 2,243 | **1.43, 1.33, 1.31** | 1.5 | 2,970 to 3,050; 3,160 | 56 to 78; 37 to 50 |
 | Not tuned on: 3,400 viewers, 170 channels, Zipf exponent 1.05 | 460 | 719 | 1.56 | | 2,710; 2,950 | 197; 53 |
-| 120 channels, old servers with today's player (one run, not paired) | 643 | | About 1.5 | | 2,940 | 26 |
+| 120 channels, old servers with the current player (one run, not paired) | 643 | | About 1.5 | | 2,940 | 26 |
 | 4 channels, the same | 2,285 | | **About 1.0** | | 3,150 | 45 |
 
 Deal reach agreed within 0.15 points, except in the first pair of 4 channels, where the release had 92.6% against 94.4%. **Both goals are missed**, and with large channels the whole gain is the player's.

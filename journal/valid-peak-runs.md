@@ -112,3 +112,34 @@ This is the state at `27bc0500`.
 | Network | Viewers and hosts use their own machine's nodes, unless `--cross-network` is given. Replication, fan-out and etcd always cross the network. |
 | Channels | A machine's viewers watch the small channels that it encodes, and `channels.popular_per_shard` popular ones. The sum over machines is still Zipf. |
 | P1 | Every origin's files are searched for the copies of one segment in 16, so the verdict needs the results of every machine. |
+
+## The four runs on 18 machines
+
+These are from commit `216c139` or earlier.
+
+| `scenarios/peak/`, scaled by 18/250 | `1m-tls` | `2m` | `3m-360p` cut to 2,500,000 | `3m-360p` |
+|---|--:|--:|--:|--:|
+| Viewers | 72,000 | 144,000 | 180,000 | 216,000 |
+| Viewers whose load generator ran late (a valid run has at most 5%) | 0.0% | 0.0% | 2.8% | **17.7%, invalid** |
+| Deal reach of an idle cluster at peak, simulated | 94.64% | 94.77% | 94.90% | 94.90% |
+| Deal reach at peak; in the 5 s after the loss | 94.46%; 94.35% | 94.58%; 94.53% | **93.11%; 93.58%** | **93.61%; 92.82%** |
+| Deal reach in the worst second | 94.10% | 94.24% | **93.06%** | **92.25%** |
+| kbit/s at peak; of an idle cluster, simulated | 3,153; 3,155 | **2,876**; 3,131 | **586**; 619 | **510**; 619 |
+| Delivery delay p99 at peak; after the loss; after the return, ms | 125; **601**; 182 | 171; **801**; 247 | 103; **523**; 136 | **282; 566**; 348 |
+| Answers of `503 overloaded` | 0 | 819 | 117,930 | 137,349 |
+| Late answers (P3), all on machines that kept 95% of their CPU | 0 | 0 | 0 | **3,065** |
+| Subscriptions (pairs of an edge and a channel) at peak; after the zone's return | 462; 471 | 496; 509 | 729; 756 | 771; 785 |
+| Cores per machine at peak: edges, load generators, origin | 1.5, 1.9, 0.3 | 2.0, 2.3, 0.3 | 1.7, 2.3, 0.3 | 1.9, 2.8, 0.3 |
+
+No run had a violation of P1, P2 or P4 in its recorded sessions and sampled parts, and every machine's results arrived. The hosts of `1m-tls` send
+through ingest nodes, without transcoding. The other runs are cleartext, and verify every byte of 2% of the parts. All but the third had
+transparent huge pages set to `always`. Another valid run of `2m` gave 2,982 kbit/s, and 606 ms after the loss. In all of them, each
+origin used only one processor, which origins no longer do.
+
+The slowest few machines cause the misses of bitrate and reach. Their viewers cannot move to another machine, so their edges lower the bitrate or
+refuse viewers. After the loss, each machine is nearly saturated by reconnecting viewers, and the takeovers wait for the same cores.
+
+| Other runs, one each | Figure | Method |
+|---|---|---|
+| Viewers and hosts cross the network, and one machine's nodes are starved | Deal reach 94.15% before and 94.48% during; bitrate 1% lower; delivery p99 468 and 342 ms. The edges counted no late answer. The checker, whose times include the network, found **four**, none from the starved machine. | `scenarios/peak/cross-network.yaml`, with 32 busy loops on the nodes' four cores for 25 s |
+| Busy cores of a control machine with 1,750 nodes and 2,000 channels | About 2; up to 5.1 in the second of a zone loss with etcd's leader, and 5.9 at its return | Real processes, packed onto 42 machines with little media. Those machines were overloaded, so the run is invalid for viewers. |
