@@ -32,3 +32,20 @@ an earlier one had done.
 
 A host that omits a frame, with timestamps that jitter by more than that frame, sends the same bytes as one whose clock drifts. A native encoder whose audio has holes of
 one or two frames now gets a mark for each.
+
+## False marks
+
+The same streams went to this muxer and to the previous one, transcoded and passed through, for 100 to 120 s. RTMP at 44.1 kHz, SRT, a looped file and clocks that drift by 1,000 ppm in
+either direction had no mark. ffmpeg with wall-clock timestamps has one at its start with both muxers, and in one of two runs had a second one with this muxer.
+
+In virtual time, independent jitter of up to 90 ms gives no mark. Jitter that a capture buffer shares does, once the buffer is half as long as the window. So a variant required a step
+of three times the largest recent decrease of the drift, which a loss never causes. The table has the range of four seeds, for one minute each.
+
+| Timestamps | Previous muxer | This one | Variant |
+|---|---|---|---|
+| Buffers of 100 ms, each up to 25 ms late | 0 false marks | 0 | 0 |
+| Buffers of 200 ms, each up to 50 ms late | 0 | 0 to 6 | 0 to 1 |
+| Five losses of one frame, with 10 ms of jitter | 0 of 5 marked | 3 to 5 | 2 |
+| Five losses of two frames, with 30 ms of jitter | 0 to 1 of 5 marked | 5 | 1 to 2 |
+
+The variant was dropped: an unmarked loss breaks P4, and a false mark loses nothing.

@@ -80,3 +80,19 @@ func TestStillThatNobodyCanJoinBecomesAPlaceholderWithACause(t *testing.T) {
 		require.True(t, record.DiscontinuityCount != 1 || record.Parts[0].IsIndependent, "part %v can be joined", record.Position)
 	}
 }
+
+func TestStillThatNobodyCanJoinBecomesAGapIfItsSPSAllowsNoGrayPicture(t *testing.T) {
+	t.Parallel()
+	format := buildFormat(0, 1)
+	// These parameter sets describe 128x72 in 4:2:2.
+	format.Video = []media.VideoTrack{{
+		SPS: []byte("\x67\x7a\x00\x0a\xbc\xb4\x10\x5f\xc4\xe0\x22\x00\x00\x03\x00\x02\x00\x00\x03\x00\x79\x1e\x24\x4d\x40"),
+		PPS: []byte("\x68\xce\x0f\xc8"),
+	}}
+	messages := editMessages(buildMessages(1, 30*second), setFormat(format), applyToVideo(applyBetween(2.5, 25, removeMessage)))
+	p, err := runPipeline(t, messages)
+	require.NoError(t, err)
+	require.Zero(t, p.checkMarks(messages))
+	require.InDelta(t, 7, p.countGaps(), 1)
+	require.Contains(t, p.repairCause, "viewers can join only at a keyframe")
+}
