@@ -83,8 +83,13 @@ func (p *MultivariantPlaylist) appendSubtitleGroups(text []byte) (_ []byte, grou
 		uri := variant.formatCaptionsURI()
 		if !slices.Contains(uris, uri) {
 			uris = append(uris, uri)
+			// hls.js empties its text track when it changes the group, as at a gap, and reloads the cues only if the ID changes too.
+			renditionID := fmt.Sprint(CaptionsName, "-", len(uris))
+			if p.SteeringURI != "" {
+				renditionID = CaptionsName // The key of PathwayClone's RenditionURIs.
+			}
 			text = fmt.Appendf(text, `#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="subtitles-%d",NAME="Subtitles",LANGUAGE="%s",AUTOSELECT=YES,STABLE-RENDITION-ID="%s",URI="%s"`+"\n",
-				len(uris), variant.Rung.CaptionLanguage, CaptionsName, uri)
+				len(uris), variant.Rung.CaptionLanguage, renditionID, uri)
 		}
 		groupIDs = append(groupIDs, fmt.Sprint("subtitles-", slices.Index(uris, uri)+1))
 	}

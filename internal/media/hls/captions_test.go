@@ -45,6 +45,8 @@ func TestEachServerHasItsOwnSubtitleGroup(t *testing.T) {
 	for index := range playlist.Variants {
 		playlist.Variants[index].URI += "?stream=7"
 	}
+	require.Regexp(t, `STABLE-RENDITION-ID="captions-1".*\n.*STABLE-RENDITION-ID="captions-2"`, string(playlist.Render()), "without content steering")
+	playlist.SteeringURI = "steering.json"
 	text := string(playlist.Render())
 	const attributes = `NAME="Subtitles",LANGUAGE="pt-BR",AUTOSELECT=YES,STABLE-RENDITION-ID="captions"`
 	require.Equal(t, 2, strings.Count(text, "TYPE=SUBTITLES"))
