@@ -39,6 +39,20 @@ Sessions of 5 to 7 s with default settings, three browsers on three cores for hl
 ffmpeg 5.1 and 7.1 ignore subtitles. Version 9.0 selects them for a Matroska output, and then wrote nothing of a live show without a next caption, and ignored SIGTERM. From a replay it extracted no cue. So routers hide the rendition from it.
 Apple's player and ExoPlayer were not run with captions.
 
+## Shows with an absence
+
+The first sessions had no absence of the host. Those with one showed three more problems in hls.js, and an independent pass found two elsewhere.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A replay had no caption before the gap, in 4 of 4 sessions | `EXT-X-GAP` moves hls.js to the backup edge, whose text track is empty. With the same `STABLE-RENDITION-ID` it reloads nothing. | Each group has its own ID, unless the playlist has content steering |
+| A replay had none after the gap | hls.js defers a cue that it parses before its discontinuity's video only if `MPEGTS` is not 0 | `MPEGTS:90000,LOCAL:00:00:01.000` |
+| Live video stopped for good, in 4 of 6 sessions with subtitles and 0 of 5 without | A third playlist error without a loaded video playlist is fatal, and both playlists get 503 between gaps | None. A hold of 3 s would break P3, and hls.js then counts its own timeouts of 800 ms. The recipe continued in 3 of 3 sessions. |
+| ffmpeg 9 wrote nothing from an edge's `index.m3u8` | Only routers hid the rendition | Edges hide it too |
+| A replay had the captions of a period with `history_only` | The archive dropped them only until the recording's first media | The archiver drops them with the rungs |
+
+Shaka with its default settings stopped at the absence with and without subtitles.
+
 ## Times and sizes
 
 One cluster and one Chromium on three cores of a busy machine, with 20 captions for each row. The cells are the least, median and most milliseconds from the call.

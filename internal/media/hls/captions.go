@@ -25,7 +25,8 @@ var cueTextEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
 // RenderCaptions returns the WebVTT file of a segment or part that starts at mediaTime. A caption has the same lines in every file
 // that it overlaps, by which players recognize it.
 func RenderCaptions(captions []media.Caption, mediaTime int64) []byte {
-	text, periodStart := []byte("WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00:00.000\n\n"), mediaTime-mediaTime%timestampPeriod
+	// The map is the identity. With MPEGTS:0, hls.js misplaces the cues behind a discontinuity whose video it has not loaded yet.
+	text, periodStart := []byte("WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:90000,LOCAL:00:00:01.000\n\n"), mediaTime-mediaTime%timestampPeriod
 	formatTime := func(ticks int64) string {
 		milliseconds := max(ticks-periodStart, 0) / (media.Timescale / 1000)
 		return fmt.Sprintf("%02d:%02d:%02d.%03d", milliseconds/3_600_000, milliseconds/60_000%60, milliseconds/1000%60, milliseconds%1000)

@@ -15,7 +15,7 @@ import (
 func TestCaptionTimesWrapWithTheSegmentsTimestamp(t *testing.T) {
 	const periodStart = 18_000 << 33
 	captions := []media.Caption{{ID: 10, Text: "a", MediaTime: periodStart - media.Timescale, Duration: 2500 * time.Millisecond}}
-	require.Equal(t, "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00:00.000\n\n8c9ffffea070-a\n26:30:42.717 --> 26:30:45.217\na\n\n", string(hls.RenderCaptions(captions, periodStart-1)))
+	require.Equal(t, "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:90000,LOCAL:00:00:01.000\n\n8c9ffffea070-a\n26:30:42.717 --> 26:30:45.217\na\n\n", string(hls.RenderCaptions(captions, periodStart-1)))
 	require.Contains(t, string(hls.RenderCaptions(captions, periodStart)), "\n00:00:00.000 --> 00:00:01.500\n")
 }
 
