@@ -47,6 +47,10 @@ func testNewlyEncodedRung(t *testing.T, browserNames map[string]string) {
 			const video = `document.querySelector("video")`
 			harness.WaitForScript(t, page, video+"?.currentTime > 0")
 			require.NoError(t, page.Evaluate(t.Context(), `window.interruptions = [], ["error", "emptied"].forEach((type) => `+video+`.addEventListener(type, () => interruptions.push(type)))`, nil))
+			if name == "shaka" {
+				// With such small parts its estimate stays at the default, which is below the higher rung's bitrate.
+				require.NoError(t, page.Evaluate(t.Context(), `player.configure("abr.enabled", false), player.selectVariantTrack(player.getVariantTracks().find((track) => track.height === 144))`, nil))
+			}
 			harness.WaitForScript(t, page, video+".videoHeight === 144")
 			harness.WaitForScript(t, page, fmt.Sprint(video, ".currentTime > ", harness.EvaluateScript[float64](t, page, video+".currentTime")+3))
 			require.Empty(t, harness.EvaluateScript[[]string](t, page, "interruptions"))

@@ -32,6 +32,7 @@ const video = /** @type {HTMLVideoElement} */ (document.getElementById("video"))
 video.addEventListener("timeupdate", () => {
   if (!video.seeking && player.seekRange().end - video.currentTime > maxLagSeconds) player.goToLive();
 });
+Object.assign(globalThis, { player }); // For the console and for tests.
 await player.attach(video);
 loadStream();
 
