@@ -3,7 +3,7 @@ import { test } from "node:test";
 
 import type { RecordedSegment } from "../player/replay/recording.js";
 import { createPartSplitter, findStartIndex, selectRung } from "../player/replay/selection.js";
-import { findAdjacentMarker, findNearMarker, formatOffset, roundThumbnailDate } from "../watch/timeline-rules.js";
+import { findAdjacentMarker, findNearMarker, formatOffset, roundThumbnailDate, selectDrawnMarkers } from "../watch/timeline-rules.js";
 
 function buildSegment(date: number, sizes: number[], isDependent = false): RecordedSegment {
   return { number: 0, name: "0", date, durationMs: 1000, formatIndex: 0, sizes, isDependent };
@@ -52,4 +52,12 @@ test("a show of any length has few thumbnails, all within it", () => {
     const dates = new Set(Array.from({ length: 1001 }, (_, index) => roundThumbnailDate(overview, overview.startDate + (durationMs * index) / 1000)));
     assert.ok(dates.size <= 66 && [...dates].every((date) => date >= overview.startDate && date < overview.endDate));
   }
+});
+
+test("the seek bar draws at most 400 markers, and omits only those that are next to a drawn one", () => {
+  const selectDates = (dates: number[]) =>
+    selectDrawnMarkers({ startDate: 1000, endDate: 4_001_000, isEnded: true, markers: dates.map((date) => ({ date, title: "" })) }).map(({ date }) => date);
+  const buildDates = (count: number, stepMs: number) => Array.from({ length: count }, (_, index) => 1000 + index * stepMs);
+  assert.deepEqual(selectDates(buildDates(4000, 1000)), buildDates(400, 10_000));
+  assert.deepEqual(selectDates([5000, 6000, 15_000, 4_000_000]), [5000, 15_000, 4_000_000]);
 });

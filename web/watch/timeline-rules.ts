@@ -10,6 +10,8 @@ const restartMarginMs = 2000;
 /** A frame's date can be just before that of the seek. */
 const dateToleranceMs = 200;
 const maxThumbnailCount = 64;
+/** The browser restyles each drawn marker whenever the position advances, and this many already overlap. */
+const maxDrawnMarkerCount = 400;
 
 export function formatOffset(offsetMs: number): string {
   return formatSeconds(Math.max(offsetMs, 0) / 1000);
@@ -22,6 +24,12 @@ export function findAdjacentMarker(markers: Marker[], date: number, direction: -
 export function findNearMarker(markers: Marker[], date: number, maxDistanceMs: number): Marker | undefined {
   const measureDistance = (marker: Marker) => Math.abs(marker.date - date);
   return markers.filter((marker) => measureDistance(marker) <= maxDistanceMs).sort((a, b) => measureDistance(a) - measureDistance(b))[0];
+}
+
+/** Returns the first marker in each of maxDrawnMarkerCount equal intervals of the recording. Seeks still use all markers. */
+export function selectDrawnMarkers({ startDate, endDate, markers }: Overview): Marker[] {
+  const findIntervalIndex = (marker: Marker) => Math.floor((maxDrawnMarkerCount * (marker.date - startDate)) / (endDate - startDate));
+  return markers.filter((marker, index) => index === 0 || findIntervalIndex(marker) !== findIntervalIndex(markers[index - 1]));
 }
 
 /** Returns one of a few dates that are the same for all viewers, so that an edge decodes each thumbnail once. */

@@ -3,7 +3,7 @@
 import { createElement, getElement, setText } from "../assets/dom.js";
 import type { PlayerBase } from "../player/player.js";
 import type { RecordingSummary } from "../player/replay/replay.js";
-import { findAdjacentMarker, findNearMarker, formatOffset, roundThumbnailDate } from "./timeline-rules.js";
+import { findAdjacentMarker, findNearMarker, formatOffset, roundThumbnailDate, selectDrawnMarkers } from "./timeline-rules.js";
 import { addReplayElements } from "./timeline-view.js";
 
 export { createReplayPlayback } from "../player/replay/index.js";
@@ -162,7 +162,7 @@ export class Timeline {
     if (recording?.isEnded && !this.#isOver && !this.#player.getStatus().isReplay) recording = undefined;
     if (!recording && this.#retryCount++ < maxRetryCount) this.#requestTime = performance.now() + retryDelayMs - refreshIntervalMs;
     [this.#recording, this.#receiptTime, this.#isAbsent] = [recording, performance.now(), !recording];
-    getElement("markers").replaceChildren(...(recording?.markers ?? []).map(({ date }) => {
+    getElement("markers").replaceChildren(...(recording ? selectDrawnMarkers(recording) : []).map(({ date }) => {
       const marker = createElement("i", "");
       marker.style.setProperty("--offset", String(date - recording!.startDate));
       return marker;
