@@ -285,10 +285,18 @@ func (r *clipReader) takeRange(data []byte, offset int) []byte {
 
 func (c *clip) buildPiece(ctx context.Context, segment *archive.Segment, piece clipPiece) (data []byte, err error) {
 	if data = slices.Concat(piece.gapChunks...); piece.extent.Size > 0 {
-		data, err = c.service.readSegment(ctx, c.recording.ID, segment, piece.source)
+		data, err = c.readSegment(ctx, segment, piece.source)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return piece.splice.RewriteSegment(data)
+}
+
+// readSegment bypasses the cache for a clip of over a quarter of its size, which would fill it and evict what other viewers play.
+func (c *clip) readSegment(ctx context.Context, segment *archive.Segment, selected source) ([]byte, error) {
+	if size := c.checkpoints[len(c.checkpoints)-1].offset; size > c.service.responses.maxSize/4 {
+		return c.service.archive.ReadMedia(ctx, c.recording.ID, selected.extent)
+	}
+	return c.service.readSegment(ctx, c.recording.ID, segment, selected)
 }

@@ -152,3 +152,17 @@ func TestClipWaitsForTheRecordingToReachItsEnd(t *testing.T) {
 	f.writeLog(log)
 	assert.Len(t, describePictures(t, f.fetchBody("clip.mp4?end_date="+formatOffsetDate(4)), nil), 8)
 }
+
+func TestOnlySmallClipsEnterTheCache(t *testing.T) {
+	log := newTestLog(t)
+	log.paddingSize = 128 << 10
+	log.appendSegments(40, true)
+	log.appendEnd()
+	f := startFixture(t, "", log)
+	smallClipName := "clip.mp4?end_date=" + formatOffsetDate(2)
+	smallClip := f.fetchBody(smallClipName)
+	require.Greater(t, len(f.fetchBody("clip.mp4")), f.service.responses.maxSize)
+	readCount := f.store.mediaReadCount.Load()
+	assert.Len(t, f.fetchBody(smallClipName), len(smallClip))
+	assert.Equal(t, readCount, f.store.mediaReadCount.Load(), "the large clip has evicted the small one's segments")
+}

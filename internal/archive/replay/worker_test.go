@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"net/http"
 	"sync"
@@ -66,7 +67,9 @@ func TestViewersShareOneReadAndTheCacheIsBounded(t *testing.T) {
 	}
 	group.Wait()
 	assert.EqualValues(t, 1, f.store.mediaReadCount.Load())
-	f.fetchBody("clip.mp4")
+	for number := range 120 {
+		f.fetchBody(fmt.Sprintf("144p/%d.m4s", number))
+	}
 	f.service.responses.mutex.Lock()
 	defer f.service.responses.mutex.Unlock()
 	assert.InDelta(t, 7<<20, f.service.responses.size, 1<<20)
