@@ -260,6 +260,8 @@ paths:
       operationId: updateBroadcast
       summary: Start or end a hold, which prevents thinning, expiry and deletion
       description: 409 for a hold of a recording that has expired.
+      parameters:
+        - { name: cues, in: query, description: "With false, the response's `cues` is empty, which is much faster after auctions", schema: { type: boolean, default: true } }
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/BroadcastPatch" } } } }
       responses:
         "200": { description: The broadcast, content: { application/json: { schema: { $ref: "#/components/schemas/Broadcast" } } } }

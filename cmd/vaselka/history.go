@@ -49,7 +49,7 @@ func newHistoryCommands(options *adminOptions) []*cobra.Command {
 	hold := adminCall[admin.Broadcast]{
 		use: "hold NAME BROADCAST_ID", summary: "Keep a recording from being thinned, expired or deleted", arguments: cobra.ExactArgs(2),
 		call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.Broadcast, error) {
-			return client.SetHold(ctx, arguments[0], arguments[1], !isReleased)
+			return client.SetHold(ctx, arguments[0], arguments[1], !isReleased, url.Values{"cues": {fmt.Sprint(options.isJSON)}})
 		},
 		print: func(output io.Writer, broadcast admin.Broadcast) { printBroadcasts(output, broadcast) },
 	}.buildCommand(options)

@@ -92,7 +92,7 @@ func (a *API) listBroadcasts(request *http.Request, _ noBody) (list admin.Broadc
 	if err != nil {
 		return list, err
 	}
-	includesCues, err := parseBoolParameter("cues", cmp.Or(query.Get("cues"), "true"))
+	describe, err := selectDescriber(query)
 	if err != nil {
 		return list, err
 	}
@@ -118,11 +118,9 @@ func (a *API) listBroadcasts(request *http.Request, _ noBody) (list admin.Broadc
 			list.NextAfter = list.Broadcasts[len(list.Broadcasts)-1].ID
 			break
 		}
-		broadcast := describeSummary(recording)
-		if *includesCues {
-			if broadcast, err = describeRecording(ctx, recording); err != nil {
-				return list, err
-			}
+		broadcast, err := describe(ctx, recording)
+		if err != nil {
+			return list, err
 		}
 		list.Broadcasts, cueCount = append(list.Broadcasts, broadcast), cueCount+len(broadcast.Cues)
 	}
@@ -141,6 +139,10 @@ func (a *API) updateBroadcast(request *http.Request, patch admin.BroadcastPatch)
 	if patch.IsHeld == nil {
 		return admin.Broadcast{}, newError(http.StatusBadRequest, "held is missing, expected true or false")
 	}
+	describe, err := selectDescriber(request.URL.Query())
+	if err != nil {
+		return admin.Broadcast{}, err
+	}
 	recording, err := a.findRecording(request)
 	if err == nil {
 		recording, err = recording.SetHold(request.Context(), *patch.IsHeld)
@@ -148,7 +150,7 @@ func (a *API) updateBroadcast(request *http.Request, patch admin.BroadcastPatch)
 	if err != nil {
 		return admin.Broadcast{}, convertRefusal(err)
 	}
-	return describeRecording(request.Context(), recording)
+	return describe(request.Context(), recording)
 }
 
 func (a *API) deleteBroadcast(request *http.Request, _ noBody) (noBody, error) {
@@ -172,6 +174,17 @@ func convertRefusal(err error) error {
 		return newError(http.StatusConflict, "%v", err)
 	}
 	return err
+}
+
+// selectDescriber returns describeRecording, or with cues=false a function that reads no cues.
+func selectDescriber(query url.Values) (func(context.Context, *archive.Recording) (admin.Broadcast, error), error) {
+	includesCues, err := parseBoolParameter("cues", cmp.Or(query.Get("cues"), "true"))
+	if err != nil || *includesCues {
+		return describeRecording, err
+	}
+	return func(_ context.Context, recording *archive.Recording) (admin.Broadcast, error) {
+		return describeSummary(recording), nil
+	}, nil
 }
 
 // describeSummary leaves out the cues.

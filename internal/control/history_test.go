@@ -88,7 +88,7 @@ func TestHistoryIsListedHeldAndDeleted(t *testing.T) {
 		ids, nextAfter = f.listBroadcastIDs(t, "shop", url.Values{"after": {nextAfter}})
 		require.Equal(t, []string{oldest, ""}, append(ids, nextAfter))
 
-		held, err := f.client.SetHold(ctx, "shop", oldest, true)
+		held, err := f.client.SetHold(ctx, "shop", oldest, true, nil)
 		require.NoError(t, err)
 		actual, _ := json.Marshal(held)
 		require.JSONEq(t, `{"id": "0000000000000002", "start_date": "2027-02-01T00:00:00Z", "end_date": "2027-02-01T00:01:00Z", "end_reason": "requested",
@@ -110,6 +110,25 @@ func TestHistoryIsListedHeldAndDeleted(t *testing.T) {
 		usage, err := f.client.ListUsage(ctx, nil)
 		require.NoError(t, err)
 		require.InDelta(t, 1800, usage.Usage[0].ViewerSeconds, 0)
+	})
+}
+
+func TestHoldOmitsTheCuesOnRequest(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f, ctx := newArchiveFixture(t), t.Context()
+		id := f.recordBroadcast(t, f.createRecordedChannel(t, "shop"), 2, monthEnd, true)
+		held, err := f.client.SetHold(ctx, "shop", id, true, url.Values{"cues": {"false"}})
+		require.NoError(t, err)
+		require.True(t, held.IsHeld)
+		require.Empty(t, held.Cues)
+
+		_, err = f.client.SetHold(ctx, "shop", id, false, url.Values{"cues": {"none"}})
+		requireStatusCode(t, http.StatusBadRequest, err)
+		stored, err := f.client.GetBroadcast(ctx, "shop", id)
+		require.NoError(t, err)
+		require.True(t, stored.IsHeld)
+		require.Len(t, stored.Cues, 2)
 	})
 }
 

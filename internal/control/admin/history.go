@@ -91,9 +91,9 @@ func (c *Client) GetBroadcast(ctx context.Context, name, broadcastID string) (Br
 	return callAPI[Broadcast](ctx, c, http.MethodGet, buildBroadcastPath(name, broadcastID), nil)
 }
 
-// SetHold prevents or allows the thinning, expiry and deletion of a recording.
-func (c *Client) SetHold(ctx context.Context, name, broadcastID string, isHeld bool) (Broadcast, error) {
-	return callAPI[Broadcast](ctx, c, http.MethodPatch, buildBroadcastPath(name, broadcastID), BroadcastPatch{IsHeld: &isHeld})
+// SetHold prevents or allows the thinning, expiry and deletion of a recording. query may have cues.
+func (c *Client) SetHold(ctx context.Context, name, broadcastID string, isHeld bool, query url.Values) (Broadcast, error) {
+	return callAPI[Broadcast](ctx, c, http.MethodPatch, buildBroadcastPath(name, broadcastID)+"?"+query.Encode(), BroadcastPatch{IsHeld: &isHeld})
 }
 
 // DeleteBroadcast removes an ended broadcast's recording, and its entry in the history. Its usage stays.
