@@ -135,4 +135,5 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Uplink scenarios](uplink-scenarios.md) | Why did the scenarios miss false dates and undone changes? |
 | | [Independent check](independent-check.md) | What did a check that started from the documents find? |
 | | [Rolling upgrade](rolling-upgrade.md) | How do origins of two versions share a channel? |
+| | [Feature timing](feature-timing.md) | What do recordings, lists and commands cost at sizes that nobody tuned on? |
 | | [Soak](soak.md) | What grows in an hour of channel churn? |
