@@ -74,3 +74,39 @@ machine with 32 AMD EPYC vCPUs. A cell lists three runs or their range. All six 
 The test equipment differs too. At `c0bf53a` the stream shaper models the edge's output queue, and a probe takes the
 kernel's arrival time, which leaves its own read delay out of the delivery delay. Player compares players
 under one model, and with the current defaults: three of them have changed since `c0bf53a`, to favour reach over bitrate.
+
+## The fifth release against the baseline and `219071b`
+
+Each commit ran `vaselka bench scenarios/reference.yaml --traces traces` with its own binary, and so with its own player and shaper, in three alternating runs on 10 of 32 AMD EPYC vCPUs.
+The other 22 ran [a zone's failure](peak-bitrate.md#against-219071b-with-11000-viewers) in another network namespace. The two comparisons had different machines. All twelve runs were valid and had no violation.
+
+| 120 s; the ceiling is 95.51% | `219071b` | `2c52e41d` |
+|---|---|---|
+| Deal reach | 94.30, 94.28, 94.26% | 94.30, 94.26, 94.27% |
+| Worst second | 92.98, 92.79, 92.64% | 92.88, 92.75, 92.60% |
+| Mean bitrate, kbit/s | 3,096, 3,089, 3,098 | 3,095, 3,099, 3,094 |
+| p99 delivery delay, ms | 12, 7, 7 | 9, 8, 8 |
+| Late answers | 0 | 0 |
+| Mean stall ratio | 4.9% | 4.9% |
+| Rung switches per viewer and minute | 3.83, 3.84, 3.82 | 3.88, 3.87, 3.90 |
+| Cores of all servers | 1.89, 1.78, 1.78 | 1.38, 1.36, 1.35 |
+| Of edges; of origins | 0.83 to 0.84; 0.68 to 0.78 | 0.73 to 0.74; 0.43 to 0.44 |
+
+On a cluster that is far from full, playback is **no better** than in `219071b`. The servers take 24% less CPU time.
+
+The comparison with the baseline was **shortened to 60 s** for both commits, so its figures do not compare with those above. In the first pair the machine's cores waited about 200 s per run for the host's, in the baseline's second run 76 s, and otherwise under 6 s.
+
+| 60 s; the ceiling is 95.64% | `baseline` | `5b017901` |
+|---|---|---|
+| Deal reach | 93.38, 93.41, 93.30% | 94.36, 94.25, 94.35% |
+| Worst second | 91.97, 91.94, 92.05% | 93.29, 93.45, 93.42% |
+| Mean bitrate, kbit/s | 3,093, 3,101, 3,103 | 3,034, 3,040, 3,037 |
+| p99 delivery delay, ms | 57, 22, 17 | 18, 9, 8 |
+| Late answers | Not reported | 0 |
+| Median latency | 2.43 to 2.44 s | 2.86 s |
+| Mean stall ratio | 6.0 to 6.1% | 4.7% |
+| Rung switches per viewer and minute | 5.9 | 5.1 |
+| Cores of all servers | 4.63, 4.03, 3.97 | 1.87, 1.58, 1.55 |
+| Of edges | 3.15, 2.88, 2.84 | 1.00, 0.85, 0.83 |
+
+Deal reach is a point higher, for 39% of the servers' CPU time. It costs 2% of the bitrate and 0.43 s of latency.

@@ -90,3 +90,37 @@ Four rounds of the crowd's test ran three variants side by side, on ten cores ea
 | Large parts in due writes | 74, 53, 77, 57% | 2 | 43%; 1.4. Then 49%; 1.2. |
 
 Both help the playing viewers in three rounds of four, and both were late in the two rounds in which they kept the most. Neither passed the test once, so the goal of 80% is still missed.
+
+## Against `219071b` with 11,000 viewers
+
+The cluster and audience are those of `TestZoneLossAtPeak`, with 11,000 TLS viewers on the reference traces, a Zipf exponent of 0.78 and seed 4105. The zone fails from 25 to 40 s of 50.
+The servers had 10 cores and the load generator 12, and each commit used its own. The three edges had one worker each, and were already limiting the bitrate.
+"Before" is from 20 to 24 s, when deal reach was 94.7% in every run. A cell has three alternating runs on a quiet machine. No answer was late.
+
+| | Killed, `219071b` | Killed, `2c52e41d` | Paused, `219071b` | Paused, `2c52e41d` |
+|---|---|---|---|---|
+| Deal reach of the worst second | 76.3, 77.3, 78.0% | 94.2, 94.4, 94.3% | 66.9, 68.6, 66.3% | 93.2, 92.1, **91.0%** |
+| kbit/s before | 1,226, 969, 1,222 | 1,191, 1,445, 1,525 | 1,256, 1,275, 1,368 | 1,427, 1,334, 1,534 |
+| kbit/s of the worst second | 260, 255, 264 | 568, 479, 551 | 249, 268, 274 | 645, 388, 402 |
+| Share kept | 21, 26, 22% | 48, **33, 36%** | 20, 21, 20% | 45, **29, 26%** |
+| p99 delivery delay of the whole run, ms | 109, 65, 62 | **1,172, 1,073, 961** | 752, 156, 196 | **1,130, 1,308, 1,075** |
+| Servers' cores before | 3.74, 3.58, 3.45 | 3.30, 3.44, 3.52 | 3.84, 3.37, 3.56 | 3.37, 3.41, 3.49 |
+| Violations | 0 | 0 | 0 | **5, 9, 20** |
+| Invalid runs | None | None | The first: a timer delay of 23 ms | None |
+
+Deal reach is far better, and the worst second has about twice the bitrate after a kill, but four of six runs miss 40%. **The p99 delivery delay is worse** than in `219071b`, for a cause that was not traced.
+
+Six more pauses ran with `5b017901` on another machine, which gave less bitrate before the fault. Its cores waited 204, 187 and 76 s for the host's in the first three, and under 6 s in the others. The rows are in the order of the runs.
+
+| `--direct-edge-limit` | Deal reach of the worst second | kbit/s before; worst | p99 delivery delay, ms | Violations |
+|---|--:|--:|--:|--:|
+| 0; invalid, one late answer | 46.0% | 543; 253 | 1,676 | 5 |
+| 2 | 89.8% | 659; 266 | 1,280 | 16 |
+| 0 | 83.6% | 735; 288 | 1,676 | 2 |
+| 2 | 88.9% | 952; 275 | 1,414 | 15 |
+| 0 | 88.1% | 952; 284 | 1,823 | 1 |
+| 2 | 87.0% | 1,215; 314 | 1,700 | 13 |
+
+### The violations
+
+Each of those nine pauses had violations of P1, "advertised before two copies". Those that were read lie about 1 s after the pause. The audit found the surviving copies up to 0.3 s after the part was listed. The cause is not established.
