@@ -7,9 +7,11 @@ package storeaudit
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"vaselka/internal/lab/check/history"
@@ -105,7 +107,8 @@ func (a *Auditor) scanSurvivingFiles() {
 	a.recorder.Record(history.Event{Audit: audit})
 }
 
-// scanFiles ignores errors: a file that cannot be read holds no copy, which is the strict verdict.
+// scanFiles ignores errors: a file that cannot be read holds no copy, which is the strict verdict. But a scan for which
+// this process has no file descriptor says nothing about the origin, so it does not count as one that found a record absent.
 func (a *Auditor) scanFiles(isAfterPowerLoss bool) {
 	scanTime := history.Now()
 	report := func(stored *history.Copy) {
@@ -115,32 +118,38 @@ func (a *Auditor) scanFiles(isAfterPowerLoss bool) {
 		}
 		a.recorder.Record(history.Event{Copy: stored})
 	}
-	entries, _ := os.ReadDir(a.directory)
-	offsets := make(map[string]int64, len(entries))
+	entries, err := os.ReadDir(a.directory)
+	if errors.Is(err, syscall.EMFILE) {
+		return
+	}
+	offsets, isComplete := make(map[string]int64, len(entries)), true
 	for _, entry := range entries {
 		if name := entry.Name(); filepath.Ext(name) == ".log" {
-			offsets[name] = a.scanFile(filepath.Join(a.directory, name), a.offsets[name], report)
+			offsets[name], err = a.scanFile(filepath.Join(a.directory, name), a.offsets[name], report)
+			isComplete = isComplete && !errors.Is(err, syscall.EMFILE)
 		}
 	}
-	a.offsets, a.lastScanTime = offsets, scanTime
+	if a.offsets = offsets; isComplete {
+		a.lastScanTime = scanTime
+	}
 }
 
-// scanFile reports the entries from offset on, and returns the offset after them.
-func (a *Auditor) scanFile(path string, offset int64, report func(*history.Copy)) int64 {
+// scanFile reports the entries from offset on, and returns the offset after them, and the error of opening the file.
+func (a *Auditor) scanFile(path string, offset int64, report func(*history.Copy)) (int64, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return offset
+		return offset, err
 	}
 	defer file.Close()
 	checksumSeed, hasHeader := readChecksumSeed(file, filepath.Base(path))
 	if !hasHeader {
-		return offset
+		return offset, nil
 	}
 	offset = max(offset, int64(len(fileHeader)+saltSize))
 	for {
 		stored, size := a.readEntry(file, offset, checksumSeed)
 		if size == 0 {
-			return offset
+			return offset, nil
 		}
 		if stored != nil {
 			report(stored)
