@@ -123,4 +123,18 @@ Six more pauses ran with `5b017901` on another machine, which gave less bitrate 
 
 ### The violations
 
-Each of those nine pauses had violations of P1, "advertised before two copies". Those that were read lie about 1 s after the pause. The audit found the surviving copies up to 0.3 s after the part was listed. The cause is not established.
+Each of those nine pauses had violations of P1, "advertised before two copies". Those that were read lie about 1 s after the pause. The audit found the surviving copies up to 0.3 s after the part was listed, on all origins at once.
+
+**The cause was in the test equipment.** Viewers open backup connections during a pause, and the load generator reached its limit of 20,000 file descriptors. The auditor runs in that process, and took a file that it could not open for a missing copy.
+Pauses of 6 s, three runs of each row, with the last two rows side by side:
+
+| Viewers | Descriptor limit | Most descriptors | Reports of P1 | Deal reach of the worst second | p99 delivery delay, ms |
+|--:|--:|---|---|---|---|
+| 11,000 | 20,000 | At the limit | 9, 0, 4 | 92.7, 93.3, 93.2% | 1,535, 873, 1,389 |
+| 7,000 | 12,700 | At the limit | 38, 14, 19 | 92.9, 92.6, 92.9% | 832, 618, 1,029 |
+| 7,000; the third run was invalid | 20,000 | 15,114, 15,044, 13,648 | 0, 0, 0 | 93.2, 93.4, 93.1% | 1,423, 647, 1,181 |
+
+Since `5340b720`, such a scan proves no absence. In a smaller run with a low limit, that took the reports from 650 to none, with all 1,200 parts audited. The runs with 11,000 viewers were not repeated with it.
+
+At the limit, viewers' connections fail too, although the report says that the run is valid. So the pauses with 11,000 viewers include that fault of the load generator. Descriptors were not counted in the kills, or for `219071b`.
+The high delivery delay has another cause, because the last row has it too.
