@@ -88,3 +88,7 @@ In one valid run each, `regions.yaml` then had 1.20 s for a zone, and `region-le
 
 **What is left** when the leader is in the central region: 0.2 s to notice an exit or 0.55 s for a silence, then 250 ms each for the vote, the first entry and the write, and up to 200 ms of the part's own duration.
 That is 1.15 or 1.5 s before any handshake, sync or fan-out, and a follower that lacks an entry adds 250 ms. A silence therefore cannot meet 1.5 s with this design.
+
+**Both changes were reverted.** They had not been run with `region-partition.yaml`, whose longest interval between parts they made 4.4, 5.8 and 4.6 s in three runs, against a target of 3.5. Without them, two runs beside the last two had 2.3 and 2.0 s.
+All five were valid and broke none of P1 to P4. We did not separate the two changes. A further run of `region-leader.yaml` with them had 2.84 s, so their gain was not reliable either. `d277a96a` holds them.
+Both runs without them still had one interval of 1.3 s in a region that was not cut off, where the target is 400 ms. Its cause is not traced.

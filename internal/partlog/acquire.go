@@ -185,10 +185,8 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 
 // isTakeoverPending reports whether another origin would be no faster. A takeover from another region cancels itself if it makes no progress.
 func (c *channel) isTakeoverPending() bool {
-	n, t := c.node, c.takeover
-	// An election between regions outlasts the freshness of states, and another origin would first have to write an intent.
-	isAwaitingElection := n.config.Self.Region != "" && c.isSwapping && n.readClock()-n.stateConfirmedAt < n.getIsolationTimeout()
-	return isAwaitingElection || t != nil && t.isDistant() || n.areStatesFresh() && (!c.isLoaded || !c.canPropose() || t != nil && t.isQueued)
+	t := c.takeover
+	return t != nil && t.isDistant() || c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose() || t != nil && t.isQueued)
 }
 
 // cancelTakeover ends a takeover that has changed nothing, and fails the requests that wait for it.

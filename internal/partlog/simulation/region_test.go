@@ -246,22 +246,3 @@ func TestWriterKeepsItsChannelThroughALateConfirmation(t *testing.T) {
 		w.runUntilTrue(8*time.Second, "the handover by a writer without etcd", func() bool { return c.state.WriterName() != before.WriterName() })
 	})
 }
-
-func TestEncoderStaysWithItsOriginThroughAnElection(t *testing.T) {
-	forEachRegionalWorld(t, 6, func(w *world) {
-		c := w.channels[2]
-		successor := w.findHost(c.state.Members[1].Name).process
-		w.regions.electionEndsAt = w.now + time.Minute
-		w.runUntil(w.now + 400*time.Millisecond)
-		w.findHost(c.state.WriterName()).kill(false)
-		var results []error
-		for len(results) < 2 {
-			expectedCount := len(results) + 1
-			successor.execute(func() {
-				successor.node.Acquire(partlog.AcquireRequest{Channel: c.name, ChannelID: c.id}, func(_ *partlog.Writer, err error) { results = append(results, err) })
-			})
-			w.runUntilTrue(2*time.Second, "the answer", func() bool { return len(results) == expectedCount })
-		}
-		w.require(errors.Is(results[1], partlog.ErrPending), "the second answer is %v", results[1])
-	})
-}

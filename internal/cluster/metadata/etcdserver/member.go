@@ -140,7 +140,6 @@ func (m *Member) hasRegions() bool { return m.client.PrefersNearestMember }
 // startServer starts etcd behind the listener of servePeers.
 func (m *Member) startServer(config Config) (*embed.Etcd, error) {
 	if config.RaftListen = ""; m.hasRegions() {
-		config.hasRegions = true
 		config.Interceptors = append(slices.Clip(config.Interceptors), grpc.ChainUnaryInterceptor(m.failOnLeaderChange))
 	}
 	config.onServe = func(server *grpc.Server) {

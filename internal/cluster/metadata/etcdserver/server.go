@@ -50,8 +50,7 @@ type Config struct {
 	OnLeaderCheck func(hasLeader bool)
 
 	// onServe is called with the server of the clients' requests.
-	onServe    func(*grpc.Server)
-	hasRegions bool
+	onServe func(*grpc.Server)
 	// removesOtherMembers makes the member a cluster of its own, with the same ID and data.
 	removesOtherMembers bool
 	// clusterToken distinguishes a new cluster from every earlier one at the same addresses.
@@ -107,10 +106,6 @@ func Start(config Config) (*embed.Etcd, error) {
 
 	// Takeovers need etcd, so its own failover is twice as fast as the default.
 	etcdConfig.TickMs, etcdConfig.ElectionMs = 50, 500
-	if config.hasRegions {
-		// leaderMonitor needs up to 0.7 s to start its campaign, which a member ignores once Raft's own timeout has ended.
-		etcdConfig.ElectionMs = 1000
-	}
 	etcdConfig.AutoCompactionMode, etcdConfig.AutoCompactionRetention = embed.CompactorModePeriodic, metadata.CompactionInterval.String()
 	etcdConfig.QuotaBackendBytes = config.QuotaBytes
 	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newZapLogger(config.Logger))
