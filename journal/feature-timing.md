@@ -67,3 +67,8 @@ No answer was cut off: the counts of channels, broadcasts, revisions, segments a
 - A control node builds a broadcast's revisions in memory. After the requests for 72,000 it had reached 329 MiB, and after those for 288,000, 881 MiB, from 100. That is linear, but about 11 times the response, in the process that runs etcd. Paging the revisions would bound it.
 - An edge rose from 62 to 308 MiB while it served the three long shows, with two clips of an hour, before the change above. Its caches are bounded, but that of index pages by their count and not their size.
 - Clips arrived at about 360 segments a second, which limits only low bitrates: an hour of 56 kbit/s takes 10 s.
+
+## A takedown of thumbnails and replays
+
+On `vaselka up` with a transcoded ffmpeg host, six clients polled the live thumbnail, the replay's playlist, and a replay's thumbnail and clip at the router and at the edge, every 20 ms.
+In three shows on a busy machine, the last 200 came at most 0.08 s after `channel set --suspended` had started, and all ended with 403.
