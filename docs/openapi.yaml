@@ -887,6 +887,13 @@ components:
               created_at: { type: string, format: date-time }
               settings: { $ref: "#/components/schemas/Settings" }
               revocation_id: { type: string, description: Changes whenever a viewer is revoked }
+              retention_revisions:
+                type: object
+                description: The number of changes of each of these settings, by which a restore recognizes later ones in the archive
+                properties:
+                  retention_seconds: { type: integer }
+                  thinning_seconds: { type: integer }
+                  thinned_rung: { type: integer }
               enforces_tokens: { type: boolean, description: "Unless the channel is public, it needs tokens even at nodes without playback keys" }
               stream_keys:
                 type: array

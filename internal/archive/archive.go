@@ -25,6 +25,9 @@ const cachedPageCount = 512
 // ErrNotFound is wrapped by the error for a recording, segment or object that does not exist.
 var ErrNotFound = objectstore.ErrNotFound
 
+// ErrDamaged is wrapped by the error for an object that the store has, but with other bytes than were written. No retry helps.
+var ErrDamaged = errors.New("the object is damaged")
+
 // RecordingID names the recording of one broadcast. It has the channel's ID, so a later channel of the same name finds none of these.
 type RecordingID struct {
 	ChannelID   uint64
@@ -51,6 +54,8 @@ func newObjectID() ObjectID { return ObjectID(rand.Uint64N(math.MaxUint64) + 1) 
 type Archive struct {
 	store objectstore.Store
 	pages *lru.Cache[string, *page]
+	// clock is nil unless the archive is from WithClock.
+	clock *writerClock
 }
 
 // Open returns the archive at a URL of objectstore.Open.

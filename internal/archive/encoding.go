@@ -23,13 +23,17 @@ func encodeObject(visit func(*codec.Fields)) []byte {
 	return binary.LittleEndian.AppendUint32(data, media.Checksum(data))
 }
 
+// decodeObject tests the checksum first, so that an intact object of a later format version does not count as damaged.
 func decodeObject(data []byte, visit func(*codec.Fields)) error {
-	if len(data) < len(objectMagic)+checksumSize || string(data[:len(objectMagic)]) != objectMagic {
-		return fmt.Errorf("object of %d bytes starts with %.8q, expected %q", len(data), data, objectMagic)
+	if len(data) < len(objectMagic)+checksumSize {
+		return fmt.Errorf("%w: it has only %d bytes", ErrDamaged, len(data))
 	}
 	body, expected := data[:len(data)-checksumSize], binary.LittleEndian.Uint32(data[len(data)-checksumSize:])
 	if actual := media.Checksum(body); actual != expected {
-		return fmt.Errorf("object has checksum %08x, expected %08x", actual, expected)
+		return fmt.Errorf("%w: it has checksum %08x, expected %08x", ErrDamaged, actual, expected)
+	}
+	if string(data[:len(objectMagic)]) != objectMagic {
+		return fmt.Errorf("object of %d bytes starts with %.8q, expected %q", len(data), data, objectMagic)
 	}
 	_, err := codec.Unmarshal(body[len(objectMagic):], visit)
 	return err
@@ -46,6 +50,10 @@ func (r *Recording) visitFields(f *codec.Fields) {
 	f.Bool(8, &r.isStartOpen)
 	codec.Uint(f, 9, &r.expiredEndSequence)
 	codec.List(f, 14, &r.revisionPages, (*pageReference).visitFields)
+	f.Date(30, &r.appendedAt)
+	f.Duration(31, &r.dateShift, time.Microsecond)
+	codec.Uint(f, 32, &r.shiftedEndNumber)
+	f.Date(33, &r.orderDate)
 }
 
 func (s *Summary) visitFields(f *codec.Fields) {

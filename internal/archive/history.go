@@ -2,101 +2,49 @@ package archive
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
 	"math"
-	"reflect"
-	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"vaselka/internal/archive/objectstore"
-	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
 )
 
-const (
-	channelPrefix = "v1/channels/"
-	// maxConcurrentReadCount bounds the roots that a listing reads at once.
-	maxConcurrentReadCount = 16
-)
+// maxConcurrentReadCount bounds the roots that a listing reads at once.
+const maxConcurrentReadCount = 16
 
-// Channel is what the archive knows about a channel that has recordings. It outlasts the channel and the cluster.
-type Channel struct {
-	ID       uint64                     `json:"id,string"`
-	Name     string                     `json:"name"`
-	Settings metadata.RecordingSettings `json:"settings"`
+// DamagedRecordingError takes the place of a recording in a listing, which continues after it.
+type DamagedRecordingError struct {
+	ID  RecordingID
+	Err error
 }
 
-func getChannelKey(channelID uint64) string { return fmt.Sprintf("%s%016x", channelPrefix, channelID) }
+func (e *DamagedRecordingError) Error() string { return e.Err.Error() }
 
-// ReadChannel returns the channel as it was last stored.
-func (a *Archive) ReadChannel(ctx context.Context, channelID uint64) (channel Channel, err error) {
-	data, _, err := a.store.Get(ctx, getChannelKey(channelID))
-	if err == nil {
-		err = json.Unmarshal(data, &channel)
-	}
-	return channel, err
-}
-
-// UpdateChannel replaces the stored channel, if there is one and it differs. It first schedules a review of every recording.
-func (a *Archive) UpdateChannel(ctx context.Context, channel Channel) error {
-	stored, err := a.ReadChannel(ctx, channel.ID)
-	if errors.Is(err, ErrNotFound) {
-		return nil
-	} else if err != nil || reflect.DeepEqual(stored, channel) {
-		return err
-	}
-	const maxWriteCount = 32
-	var group errgroup.Group
-	group.SetLimit(maxWriteCount)
-	for id, err := range a.ListBroadcasts(ctx, channel.ID, nil) {
-		group.Go(func() error {
-			if err != nil {
-				return err
-			}
-			return a.ScheduleReview(ctx, Review{ID: id, DueSeconds: time.Now().Unix() + 1})
-		})
-	}
-	data, err := json.Marshal(channel)
-	if err := errors.Join(err, group.Wait()); err != nil {
-		return err
-	}
-	return a.store.Put(ctx, getChannelKey(channel.ID), data)
-}
-
-func (a *Archive) createChannel(ctx context.Context, channel Channel) error {
-	data, err := json.Marshal(channel)
-	if err != nil {
-		return err
-	}
-	if _, err := a.store.CompareAndSwap(ctx, getChannelKey(channel.ID), "", data); !errors.Is(err, objectstore.ErrConflict) {
-		return err
-	}
-	return nil
-}
-
-// ListChannelIDs returns the IDs above afterID of the channels that have recordings, in ascending order.
-func (a *Archive) ListChannelIDs(ctx context.Context, afterID uint64) iter.Seq2[uint64, error] {
-	return func(yield func(uint64, error) bool) {
-		for entry, err := range a.store.List(ctx, channelPrefix, getChannelKey(afterID)) {
-			if err != nil {
-				yield(0, err)
-			} else if id, err := strconv.ParseUint(entry.Key[len(channelPrefix):], 16, 64); err == nil && !yield(id, nil) {
-				return
-			}
-		}
-	}
-}
+func (e *DamagedRecordingError) Unwrap() error { return e.Err }
 
 func getHistoryPrefix(channelID uint64) string { return fmt.Sprintf("v1/history/%016x/", channelID) }
 
-// getHistoryKey returns the key of an empty object. Such keys sort from the newest broadcast to the oldest.
-func (r *Recording) getHistoryKey() string {
-	return fmt.Sprintf("%s%016x-%v", getHistoryPrefix(r.ID.ChannelID), math.MaxInt64-r.StartDate.UnixMicro(), r.ID.BroadcastID)
+// formatHistoryKey returns the key of an empty object. Such keys sort from the latest date to the earliest.
+func formatHistoryKey(id RecordingID, date time.Time) string {
+	return fmt.Sprintf("%s%016x-%v", getHistoryPrefix(id.ChannelID), math.MaxInt64-date.UnixMicro(), id.BroadcastID)
+}
+
+// getHistoryKey returns the key by which the recording is found for a date.
+func (r *Recording) getHistoryKey() string { return formatHistoryKey(r.ID, r.StartDate) }
+
+// getOrderKey returns the key that gives the recording's position among the channel's broadcasts.
+func (r *Recording) getOrderKey() string { return formatHistoryKey(r.ID, r.getOrderDate()) }
+
+func (r *Recording) getOrderDate() time.Time {
+	if r.orderDate.IsZero() {
+		return r.StartDate
+	}
+	return r.orderDate
 }
 
 // register makes a recording that is about to be created appear in listings, and subject to retention.
@@ -106,7 +54,56 @@ func (r *Recording) register(ctx context.Context, channel Channel) error {
 	group.Go(func() error { return r.archive.createChannel(ctx, channel) })
 	group.Go(func() error { return r.archive.store.Put(ctx, r.getHistoryKey()) })
 	group.Go(func() error { return r.archive.ScheduleReview(ctx, Review{ID: r.ID}) })
-	return group.Wait()
+	var orderDate time.Time
+	group.Go(func() (err error) {
+		if orderDate, err = r.findOrderDate(ctx); err != nil || orderDate.IsZero() {
+			return err
+		}
+		return r.archive.store.Put(ctx, formatHistoryKey(r.ID, orderDate))
+	})
+	err := group.Wait()
+	r.orderDate = orderDate
+	return err
+}
+
+// findOrderDate returns a date that lists a new recording in the order of the media sequence numbers, or zero if its StartDate does that.
+func (r *Recording) findOrderDate(ctx context.Context) (time.Time, error) {
+	var previous, following *Recording
+	for other, err := range r.archive.ListRecordings(ctx, r.ID.ChannelID, nil) {
+		if errors.Is(err, ErrDamaged) {
+			continue
+		} else if err != nil {
+			return time.Time{}, err
+		}
+		if other.GetEndSequence() < r.GetEndSequence() {
+			previous = other
+			break
+		} else if !r.precedes(other) {
+			break
+		}
+		following = other
+	}
+	date := r.StartDate
+	if previous != nil {
+		if previousDate := selectLater(previous.getOrderDate(), previous.EndDate); !date.After(previousDate) {
+			date = previousDate.Add(time.Millisecond)
+		}
+	}
+	if following != nil && !date.Before(following.getOrderDate()) {
+		date = following.getOrderDate().Add(-time.Microsecond)
+	}
+	if date.Equal(r.StartDate) {
+		return time.Time{}, nil
+	}
+	return date, nil
+}
+
+// precedes reports whether a new recording was broadcast before other. A channel that adopts an ID numbers its media anew, so lower
+// numbers do not count if r plausibly started after other had ended.
+func (r *Recording) precedes(other *Recording) bool {
+	now := r.archive.clock.getLatestTime()
+	isAhead := !now.IsZero() && r.StartDate.Sub(now) > MaxClockError
+	return r.GetEndSequence() < other.GetEndSequence() && (r.StartDate.Before(other.GetAppendTime()) || isAhead)
 }
 
 // historyEntry is a registration, whose recording may not exist, or may have been created by another one.
@@ -131,51 +128,69 @@ func (a *Archive) listHistory(ctx context.Context, channelID uint64, afterKey st
 	}
 }
 
-// ListBroadcasts returns the IDs of a channel's recordings from the newest to the oldest, and reads none of them. After a crash, an
-// ID can occur twice, or have no recording. It starts behind after, unless that is nil.
-func (a *Archive) ListBroadcasts(ctx context.Context, channelID uint64, after *Recording) iter.Seq2[RecordingID, error] {
-	return func(yield func(RecordingID, error) bool) {
-		for entry, err := range a.listHistory(ctx, channelID, after.getListPosition()) {
-			if !yield(entry.id, err) {
+// ListRecordings returns each of a channel's recordings once, from the newest to the oldest. It starts behind after, unless that is nil.
+// Any error but a DamagedRecordingError is the last element.
+func (a *Archive) ListRecordings(ctx context.Context, channelID uint64, after *Recording) iter.Seq2[*Recording, error] {
+	afterKey := ""
+	if after != nil {
+		afterKey = after.getOrderKey()
+	}
+	return a.listRecordings(ctx, channelID, afterKey, (*Recording).getOrderKey)
+}
+
+// ListRecordingsBetween is ListRecordings, in the order of the dates, for those that overlap [startDate, endDate). A zero date is no limit.
+func (a *Archive) ListRecordingsBetween(ctx context.Context, channelID uint64, startDate, endDate time.Time) iter.Seq2[*Recording, error] {
+	afterKey := ""
+	if !endDate.IsZero() {
+		afterKey = formatHistoryKey(RecordingID{channelID, math.MaxUint64}, endDate)
+	}
+	return func(yield func(*Recording, error) bool) {
+		for recording, err := range a.listRecordings(ctx, channelID, afterKey, (*Recording).getHistoryKey) {
+			if err != nil || recording.EndDate.After(startDate) {
+				if !yield(recording, err) {
+					return
+				}
+			} else if recording.orderDate.IsZero() { // It follows its predecessors, so the remaining ones end earlier still.
 				return
 			}
 		}
 	}
 }
 
-func (r *Recording) getListPosition() string {
-	if r == nil {
-		return ""
+// FindLatestRecording returns a channel's newest recording that is not deleted, or ErrNotFound.
+func (a *Archive) FindLatestRecording(ctx context.Context, channelID uint64) (*Recording, error) {
+	for recording, err := range a.ListRecordings(ctx, channelID, nil) {
+		if err != nil || !recording.IsDeleted {
+			return recording, err
+		}
 	}
-	return r.getHistoryKey()
+	return nil, fmt.Errorf("channel %016x has no recording: %w", channelID, ErrNotFound)
 }
 
-// ListRecordings returns each of a channel's recordings once, from the newest to the oldest. It starts behind after, unless that is nil.
-func (a *Archive) ListRecordings(ctx context.Context, channelID uint64, after *Recording) iter.Seq2[*Recording, error] {
-	return a.listRecordings(ctx, channelID, after.getListPosition())
-}
-
-// ListRecordingsBefore is ListRecordings for those that start before date.
-func (a *Archive) ListRecordingsBefore(ctx context.Context, channelID uint64, date time.Time) iter.Seq2[*Recording, error] {
-	return a.listRecordings(ctx, channelID, (&Recording{ID: RecordingID{channelID, math.MaxUint64}, Summary: Summary{StartDate: date}}).getHistoryKey())
-}
-
-// listRecordings reads in batches of growing size, because many callers need only the first few.
-func (a *Archive) listRecordings(ctx context.Context, channelID uint64, afterKey string) iter.Seq2[*Recording, error] {
+// listRecordings returns each recording at the key that getKey gives it. It reads in batches of growing size, because many callers
+// need only the first few.
+func (a *Archive) listRecordings(ctx context.Context, channelID uint64, afterKey string, getKey func(*Recording) string) iter.Seq2[*Recording, error] {
 	return func(yield func(*Recording, error) bool) {
-		batch, batchSize := []historyEntry(nil), 2
+		batch, batchSize, isReported := []historyEntry(nil), 1, map[RecordingID]bool{}
 		flush := func() bool {
-			recordings, err := a.readRegistered(ctx, batch)
-			if err != nil {
-				yield(nil, err)
-				return false
-			}
-			batch, batchSize = nil, min(2*batchSize, maxConcurrentReadCount)
-			for _, recording := range recordings {
-				if recording != nil && !yield(recording, nil) {
+			recordings, errs := a.readRecordings(ctx, batch)
+			for index, entry := range batch {
+				switch err := errs[index]; {
+				case err == nil:
+					if getKey(recordings[index]) == entry.key && !yield(recordings[index], nil) {
+						return false
+					}
+				case errors.Is(err, ErrDamaged):
+					if !isReported[entry.id] && !yield(nil, &DamagedRecordingError{entry.id, err}) {
+						return false
+					}
+					isReported[entry.id] = true
+				case !errors.Is(err, ErrNotFound):
+					yield(nil, err)
 					return false
 				}
 			}
+			batch, batchSize = nil, min(2*batchSize, maxConcurrentReadCount)
 			return true
 		}
 		for entry, err := range a.listHistory(ctx, channelID, afterKey) {
@@ -191,20 +206,12 @@ func (a *Archive) listRecordings(ctx context.Context, channelID uint64, afterKey
 	}
 }
 
-// readRegistered returns nil for each entry that has not created a recording.
-func (a *Archive) readRegistered(ctx context.Context, entries []historyEntry) ([]*Recording, error) {
-	var group errgroup.Group
-	recordings := make([]*Recording, len(entries))
+func (a *Archive) readRecordings(ctx context.Context, entries []historyEntry) ([]*Recording, []error) {
+	var reads sync.WaitGroup
+	recordings, errs := make([]*Recording, len(entries)), make([]error, len(entries))
 	for index, entry := range entries {
-		group.Go(func() error {
-			recording, err := a.ReadRecording(ctx, entry.id)
-			if err == nil && recording.getHistoryKey() == entry.key {
-				recordings[index] = recording
-			} else if !errors.Is(err, ErrNotFound) {
-				return err
-			}
-			return nil
-		})
+		reads.Go(func() { recordings[index], errs[index] = a.ReadRecording(ctx, entry.id) })
 	}
-	return recordings, group.Wait()
+	reads.Wait()
+	return recordings, errs
 }

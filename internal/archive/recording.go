@@ -24,6 +24,12 @@ type Recording struct {
 	archive *Archive
 	version objectstore.Version
 	root    page
+	// appendedAt is the result of GetAppendTime, or zero. The dates have jumped ahead by dateShift below shiftedEndNumber.
+	appendedAt       time.Time
+	dateShift        time.Duration
+	shiftedEndNumber uint64
+	// orderDate, unless it is zero, replaces StartDate in the order of the channel's broadcasts.
+	orderDate time.Time
 	// cuePages are the ObjectIDs of the cues that have left root, oldest first.
 	cuePages []uint64
 	// revisionPages has those of cuePages that hold only intermediate revisions, with their dates. A reader can skip them.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -87,8 +88,10 @@ func (a *Archive) AddReplayUsage(ctx context.Context, channelID uint64, counters
 		for _, counter := range counters {
 			isChanged = month.addCounter(counter) || isChanged
 		}
+		// An edge's clock must agree that an hour is over, because a closed hour never opens again.
+		edgeDate := slices.MinFunc(counters, func(a, b status.ReplayCounter) int { return a.EndDate.Compare(b.EndDate) }).EndDate
 		for _, hour := range month {
-			if now.Sub(hour.StartDate) > openUsageDuration {
+			if min(now.Sub(hour.StartDate), edgeDate.Sub(hour.StartDate)) > openUsageDuration {
 				hour.CountedSeconds = nil
 			}
 		}

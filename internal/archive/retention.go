@@ -16,6 +16,8 @@ const (
 	// An open recording is reviewed at a quarter of its retention, within these bounds.
 	minReviewInterval, maxReviewInterval = 4 * time.Second, time.Minute
 	deletionBatchSize                    = 1000
+	// deletionDueSeconds is due by any clock, and differs from the review of a new recording.
+	deletionDueSeconds = 1
 )
 
 // The refusals of Delete and SetHold.
@@ -54,16 +56,18 @@ func (r *Recording) Delete(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	return r.archive.ScheduleReview(ctx, Review{ID: r.ID, DueSeconds: time.Now().Unix() + 1})
+	return r.archive.ScheduleReview(ctx, Review{ID: r.ID, DueSeconds: deletionDueSeconds})
 }
 
-// MarkInterrupted ends a recording whose end no archiver has seen, unless it has grown since r.
+// MarkInterrupted ends a recording whose end no archiver has seen, unless it has grown since r. Its retention counts from the call,
+// because a spool may still have any amount of it.
 func (r *Recording) MarkInterrupted(ctx context.Context) (*Recording, error) {
 	return r.update(ctx, func(next *Recording) error {
 		if next.IsEnded || next.GetEndNumber() != r.GetEndNumber() {
 			return errUnchanged
 		}
 		next.IsEnded, next.EndReason = true, EndInterrupted
+		next.appendedAt = selectLater(next.appendedAt, r.archive.clock.getLatestTime())
 		return nil
 	})
 }
@@ -74,7 +78,8 @@ func (r *Recording) expire() {
 }
 
 // ApplyRetention removes what settings no longer keep at now: the oldest segments of an open recording, and the higher and lower rungs or
-// all media of an ended one. It returns the date of the next review, or zero if none is needed.
+// all media of an ended one. It returns the date of the next review, or zero if none is needed. now must not be after the true time,
+// and settings must have been read after now.
 func (r *Recording) ApplyRetention(ctx context.Context, settings metadata.RecordingSettings, now time.Time) (dueDate time.Time, err error) {
 	cutoffDate, thinningAge := now.Add(-settings.GetRetention()), time.Duration(settings.ThinningSeconds)*time.Second
 	for range maxStepCount {
@@ -89,13 +94,14 @@ func (r *Recording) ApplyRetention(ctx context.Context, settings metadata.Record
 			switch isFinished = true; {
 			case next.IsHeld || next.IsExpired:
 			case !next.IsEnded:
-				previousNumber := next.FirstNumber
-				err = next.trimSegments(ctx, cutoffDate)
+				// The broadcast is only known to have run until EndDate, and ages relative to that need no clock.
+				previousNumber, age := next.FirstNumber, settings.GetRetention()+next.getDateShift()
+				err = next.trimSegments(ctx, slices.MinFunc([]time.Time{next.EndDate, now}, time.Time.Compare).Add(-age))
 				isChanged, isFinished = next.FirstNumber > previousNumber, next.FirstNumber-previousNumber < maxTrimmedSegmentCount
-			case !next.EndDate.After(cutoffDate):
+			case !next.getRetentionStart().After(cutoffDate):
 				next.expire()
 				isChanged = true
-			case next.IsThinned || thinningAge > 0 && now.Sub(next.EndDate) >= thinningAge:
+			case next.IsThinned || thinningAge > 0 && now.Sub(next.getRetentionStart()) >= thinningAge:
 				isChanged, err = next.advanceThinning(ctx, settings.ThinnedRung)
 				isFinished = !isChanged
 			}
@@ -130,7 +136,7 @@ func (r *Recording) calculateDueDate(retention, thinningAge time.Duration, now t
 	case r.IsHeld:
 		return time.Time{}
 	}
-	return r.EndDate.Add(age)
+	return r.getRetentionStart().Add(age)
 }
 
 // trimSegments removes the oldest segments that end by cutoffDate, except for the recording's last.

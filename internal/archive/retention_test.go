@@ -111,7 +111,7 @@ func TestLateArchiverDoesNotBringBackADeletedRecording(t *testing.T) {
 func TestOpenRecordingLosesOnlyItsOldSegments(t *testing.T) {
 	store, records := archivetest.NewMemoryStore(), buildLog(9000).Records
 	archivetest.Write(t, archive.New(store), testID, "shop", records)
-	for _, firstNumber := range []uint64{1, 700, 8500, 8999} {
+	for _, firstNumber := range []uint64{1, 700, 8500, 8939} {
 		recording, _ := applyRetention(t, store, metadata.RecordingSettings{RetentionSeconds: 60}, getDate(float64(firstNumber)+60.5))
 		require.Equal(t, firstNumber, recording.FirstNumber)
 		segments := listSegments(t, recording)
@@ -120,6 +120,8 @@ func TestOpenRecordingLosesOnlyItsOldSegments(t *testing.T) {
 			requireMedia(t, archive.New(store), segment, "480p")
 		}
 	}
+	recording, _ := applyRetention(t, store, metadata.RecordingSettings{RetentionSeconds: 60}, getDate(20_000))
+	require.EqualValues(t, 8940, recording.FirstNumber, "the broadcast may have ended, and then keeps its last minute")
 }
 
 func TestRungsWithEqualBytesAreStoredOnce(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"vaselka/internal/archive/objectstore"
 	"vaselka/internal/media"
@@ -15,6 +16,9 @@ const (
 	maxChildCount   = 32
 	maxRootCueSize  = 16 << 10
 )
+
+// reopeningDelay keeps the review of a reopened recording from preceding the write of its root.
+const reopeningDelay = 30 * time.Second
 
 // errUnchanged is returned by the function of update that has nothing to change.
 var errUnchanged = errors.New("the recording needs no change")
@@ -40,7 +44,7 @@ func (r *Recording) update(ctx context.Context, modify func(next *Recording) err
 		if errors.Is(err, errUnchanged) {
 			return r, nil
 		} else if err == nil {
-			err = next.writeRoot(ctx)
+			err = next.writeRoot(ctx, r)
 		}
 		if err == nil {
 			return &next, nil
@@ -53,7 +57,13 @@ func (r *Recording) update(ctx context.Context, modify func(next *Recording) err
 	}
 }
 
-func (r *Recording) writeRoot(ctx context.Context) (err error) {
+func (r *Recording) writeRoot(ctx context.Context, previous *Recording) (err error) {
+	r.recordGrowth(previous, r.archive.clock.getLatestTime())
+	if previous.IsEnded && !r.IsEnded { // Its next review would be at the end of its retention.
+		if err := r.archive.ScheduleReview(ctx, Review{ID: r.ID, DueSeconds: time.Now().Add(reopeningDelay).Unix()}); err != nil {
+			return err
+		}
+	}
 	if err := r.shrinkRoot(ctx); err != nil {
 		return err
 	}

@@ -100,7 +100,7 @@ func (a *API) adoptArchivedChannel(ctx context.Context, channel *metadata.Channe
 	} else if err != nil {
 		return err
 	}
-	channel.ID, channel.Settings.RecordingSettings = id, stored.Settings
+	channel.ID, channel.Settings.RecordingSettings, channel.RetentionRevisions = id, stored.Settings, stored.Revisions
 	return nil
 }
 

@@ -104,17 +104,10 @@ func (a *API) selectByLabels(ctx context.Context, values url.Values) (isSelected
 
 // sumUsage returns a row for each period in which the channel has broadcast or been replayed, in ascending order.
 func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery) ([]admin.ChannelUsage, error) {
-	recordings := a.Archive.ListRecordings(ctx, channelID, nil)
-	if !query.endDate.IsZero() {
-		recordings = a.Archive.ListRecordingsBefore(ctx, channelID, query.endDate)
-	}
 	sums, channelName := map[time.Time]archive.Usage{}, ""
-	for recording, err := range recordings {
+	for recording, err := range a.Archive.ListRecordingsBetween(ctx, channelID, query.startDate, query.endDate) {
 		if err != nil {
 			return nil, err
-		}
-		if !recording.EndDate.After(query.startDate) { // A channel's broadcasts follow each other, so the remaining ones end earlier still.
-			break
 		}
 		if channelName == "" {
 			channelName = recording.ChannelName

@@ -54,13 +54,16 @@ func (r *archiverRole) setUp(node *Node) error {
 			}
 			return listed
 		},
-		FindChannel: func(name string) archive.Channel { return describeChannel(channels.Cached(name)) },
+		FindChannel: func(name string) archive.Channel { return archive.DescribeChannel(channels.Cached(name)) },
 		ListChannels: func() (described []archive.Channel, isCurrent bool) {
 			isCurrent = channels.IsCurrent() && broadcasts.IsCurrent()
 			for _, entry := range channels.ListCached() {
-				described = append(described, describeChannel(entry))
+				described = append(described, archive.DescribeChannel(entry))
 			}
 			return described, isCurrent
+		},
+		ConfirmCaches: func(ctx context.Context) error {
+			return cmp.Or(channels.WaitUntilConfirmed(ctx), broadcasts.WaitUntilConfirmed(ctx))
 		},
 		GetAudience: archiver.NewAudienceMeter(listReports),
 	})
@@ -71,10 +74,6 @@ func (r *archiverRole) setUp(node *Node) error {
 	node.addTask(func(ctx context.Context) { recorder.StoreReplayUsage(ctx, listReports) })
 	node.localDrainSteps = append(node.localDrainSteps, recorder.Drain)
 	return nil
-}
-
-func describeChannel(entry metadata.Entry[metadata.Channel]) archive.Channel {
-	return archive.Channel{ID: entry.Value.ID, Name: entry.Key, Settings: entry.Value.Settings.RecordingSettings}
 }
 
 // openSpool returns a spool whose limit is limitMiB or, if that is 0, the space that is available to it divided by defaultDivisor.

@@ -101,6 +101,7 @@ func (r *controlRole) setUp(node *Node) error {
 	})
 	node.addTask(api.ReclaimCueIDs)
 	node.addTask(api.ReclaimRevocations)
+	node.addTask(api.MergeStoredRetentions)
 	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded)
 	// A revocation waits only for registered nodes, so the cache must have every earlier one.
 	node.onRegistered = func(ctx context.Context) error {

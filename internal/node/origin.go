@@ -74,7 +74,7 @@ func (r *originRole) setUp(node *Node) error {
 	tree := node.addFanout(fanout.Config{Source: accessSource{logs, channels.Cached, channels.IsCurrentForALease}, OnWatchedRungs: broadcasts.ObserveAudience, DirectEdgeLimit: r.directEdgeLimit})
 	if err := node.addOriginSpool(r.spoolMiB, archiver.OriginSpoolConfig{
 		Source: logs, ListChannels: tree.ListChannels, Watch: tree.Watch,
-		FindChannel: func(name string) archive.Channel { return describeChannel(channels.Cached(name)) },
+		FindChannel: func(name string) archive.Channel { return archive.DescribeChannel(channels.Cached(name)) },
 		GetAudience: func(name string) archiver.Audience {
 			return archiver.Audience{ViewerCount: broadcasts.GetViewerCount(name)}
 		},

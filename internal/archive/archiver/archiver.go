@@ -25,7 +25,7 @@ import (
 // resumeTimeout bounds the read that tells a new subscription which segments it need not fetch.
 const resumeTimeout = time.Second
 
-// Config holds the dependencies of an Archiver. No function blocks.
+// Config holds the dependencies of an Archiver. Only ConfirmCaches blocks.
 type Config struct {
 	Self      topology.Node
 	Directory topology.Directory
@@ -45,9 +45,11 @@ type Config struct {
 	FindChannel func(channelName string) archive.Channel
 	// ListChannels returns all channels, and whether etcd has lately confirmed them.
 	ListChannels func() (channels []archive.Channel, isCurrent bool)
-	GetAudience  func(channelName string) Audience
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// ConfirmCaches blocks until the functions above reflect every write to etcd that completed before the call.
+	ConfirmCaches func(context.Context) error
+	GetAudience   func(channelName string) Audience
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // Broadcast names a channel that has a writer, and the writer's region.
@@ -91,7 +93,7 @@ func New(ctx context.Context, config Config) (a *Archiver, err error) {
 		Config: config, spool: spool{files: config.Spool}, uploadSlots: semaphore.NewWeighted(maxUploadCount),
 		warnings: rate.Sometimes{Interval: time.Second}, uploaders: map[archive.RecordingID]*uploader{},
 	}
-	a.metrics = newMetrics(a)
+	a.Archive, a.metrics = config.Archive.WithClock(), newMetrics(a)
 	a.isStandby.Store(new(map[uint64]bool))
 	if a.loaded, err = a.spool.loadEntries(ctx, a.reportCorruption); err != nil {
 		return nil, fmt.Errorf("load the spool: %w", err)

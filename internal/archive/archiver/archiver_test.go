@@ -243,7 +243,7 @@ func TestChangedRetentionAppliesAndOutlastsTheChannel(t *testing.T) {
 		c.broadcastFor(10 * time.Second)
 		c.endBroadcast()
 		time.Sleep(2 * time.Minute)
-		c.update(func() { c.channel.Settings.RetentionSeconds = 600 })
+		c.setRetention(600)
 		time.Sleep(10 * time.Second)
 		// A later channel has the same name, and a shorter retention.
 		c.update(func() { c.channel.ID, c.channel.Settings.RetentionSeconds, c.isAbsent = 8, 1, true })
@@ -261,7 +261,7 @@ func TestTwoDueReviewsThinARecordingOnce(t *testing.T) {
 		c.endBroadcast()
 		time.Sleep(time.Minute)
 		c.nodes[0].kill()
-		c.update(func() { c.channel.Settings.ThinningSeconds = 1 })
+		c.update(func() { c.channel.Settings.ThinningSeconds, c.channel.Revisions.Thinning = 1, 1 })
 		for age := range int64(2) {
 			require.NoError(t, archive.New(c.store).ScheduleReview(t.Context(), archive.Review{ID: testID, DueSeconds: time.Now().Unix() - age}))
 		}

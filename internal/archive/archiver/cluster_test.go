@@ -59,12 +59,16 @@ type testCluster struct {
 	spoolLimit int64
 	log        *mediatest.Log
 	tasks      sync.WaitGroup
+	// dateOffset is the error of the writer's clock.
+	dateOffset time.Duration
 	// listOrigins and dialer reach a testOrigin.
 	listOrigins func() []topology.Node
 	dialer      wire.Dialer
 
 	mutex   sync.Mutex
 	channel archive.Channel
+	// etcdErr is the result of ConfirmCaches.
+	etcdErr error
 	// records has all that were published.
 	records       []*media.Record
 	isAbsent      bool
@@ -154,8 +158,9 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 			Self: node.Node, Directory: c, Archive: archive.New(store), Spool: spool, MeasureSpoolLimit: func(int64) int64 { return c.spoolLimit },
 			ListOrigins: c.listOrigins, ListSubscriptions: c.listChannels, Dialer: c.dialer,
 			Watch: c.watchChannel, ListBroadcasts: c.listBroadcasts, FindChannel: func(string) archive.Channel { return c.getChannel() },
-			ListChannels: func() ([]archive.Channel, bool) { return []archive.Channel{c.getChannel()}, true },
-			GetAudience:  func(string) Audience { return Audience{ViewerCount: testViewerCount} }, Logger: slog.New(slog.DiscardHandler),
+			ListChannels:  func() ([]archive.Channel, bool) { return []archive.Channel{c.getChannel()}, true },
+			ConfirmCaches: func(context.Context) error { return c.getEtcdError() },
+			GetAudience:   func(string) Audience { return Audience{ViewerCount: testViewerCount} }, Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(c.t, err)
 		node.archiver = archiver
@@ -172,6 +177,12 @@ func (c *testCluster) getChannel() archive.Channel {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.channel
+}
+
+func (c *testCluster) getEtcdError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.etcdErr
 }
 
 func (c *testCluster) update(change func()) {
@@ -244,7 +255,7 @@ func (c *testCluster) publishRecord(record *media.Record) {
 	if record.Part == 0 {
 		record.BroadcastID = testID.BroadcastID
 	}
-	record.CaptureDate = time.Now().UTC().Add(-media.TicksToDuration(record.Duration))
+	record.CaptureDate = time.Now().UTC().Add(c.dateOffset - media.TicksToDuration(record.Duration))
 	c.update(func() {
 		c.records = append(c.records, record)
 		for subscription := range c.subscriptions {

@@ -27,6 +27,8 @@ const (
 	interruptionDelay = time.Minute
 	// creationTimeout is how long a review waits for the root that was to follow it.
 	creationTimeout = time.Hour
+	// confirmationTimeout bounds the wait for etcd before the reviews of a pass.
+	confirmationTimeout = 3 * time.Second
 )
 
 // janitor applies retention to the recordings of the channels that rank this node first, deleted channels included.
@@ -34,6 +36,10 @@ type janitor struct {
 	*Archiver
 	// channels has etcd's channels during a pass.
 	channels map[uint64]archive.Channel
+	// storeTime is from the store's clock. agreedTime is the earlier of that and the local time, so one wrong clock deletes nothing.
+	// Both precede every read of settings by the reviews of a pass.
+	storeTime, agreedTime time.Time
+	startedAt             time.Time
 
 	assignments assigner
 
@@ -45,6 +51,7 @@ type janitor struct {
 }
 
 func (j *janitor) run(ctx context.Context) {
+	j.startedAt = time.Now()
 	for wait.Sleep(ctx, janitorInterval) {
 		if err := j.runPass(ctx); err != nil && ctx.Err() == nil {
 			j.metrics.errorCount.Inc()
@@ -61,38 +68,79 @@ func (j *janitor) runPass(ctx context.Context) error {
 	// Each pass starts with current settings, and what it leaves is still due in the next.
 	ctx, cancel := context.WithTimeout(ctx, reviewTimeout)
 	defer cancel()
-	j.channels = make(map[uint64]archive.Channel, len(channels))
-	for _, channel := range channels {
-		j.channels[channel.ID] = channel
-	}
-	maps.DeleteFunc(j.applied, func(id uint64, _ archive.Channel) bool { return j.channels[id].ID == 0 })
+	j.setChannels(channels)
+	j.assignments.setNodes(j.Self, j.Directory.ListNodes(topology.RoleArchiver))
 	var group errgroup.Group
 	group.SetLimit(maxReviewCount)
-	j.assignments.setNodes(j.Self, j.Directory.ListNodes(topology.RoleArchiver))
 	for _, channel := range channels {
 		if !j.isApplied(channel) && j.assignments.isJanitor(channel.ID) {
 			group.Go(func() error { return ignoreAbsence(j.syncChannel(ctx, channel.ID)) })
 		}
 	}
+	return errors.Join(group.Wait(), j.runDueReviews(ctx))
+}
+
+func (j *janitor) setChannels(channels []archive.Channel) {
+	j.channels = make(map[uint64]archive.Channel, len(channels))
+	for _, channel := range channels {
+		j.channels[channel.ID] = channel
+	}
+	maps.DeleteFunc(j.applied, func(id uint64, _ archive.Channel) bool { return j.channels[id].ID == 0 })
+}
+
+func (j *janitor) runDueReviews(ctx context.Context) error {
 	now := time.Now()
 	if !j.startListing(now) {
-		return group.Wait()
+		return nil
 	}
+	var group errgroup.Group
+	group.SetLimit(maxReviewCount)
 	// Of two concurrent reviews of one recording, the one that loses the root's swap would leave its thinned copy in the store.
-	isStarted := map[archive.RecordingID]bool{}
+	isStarted, isPrepared := map[archive.RecordingID]bool{}, false
 	for review, err := range j.Archive.ListDueReviews(ctx, now.Add(listingInterval)) {
-		switch {
-		case err != nil:
+		if err != nil {
 			return errors.Join(err, group.Wait())
-		case !j.assignments.isJanitor(review.ID.ChannelID):
-		case review.DueSeconds > now.Unix(), isStarted[review.ID]:
-			j.expectReview(review)
-		default:
-			isStarted[review.ID] = true
-			group.Go(func() error { return j.reviewRecording(ctx, review) })
+		} else if !j.assignments.isJanitor(review.ID.ChannelID) {
+			continue
 		}
+		if !isPrepared && review.DueSeconds <= now.Unix() {
+			if err := j.prepareReviews(ctx); err != nil {
+				j.expectReview(review)
+				return err
+			}
+			isPrepared = true
+		}
+		if !isPrepared || review.DueSeconds > j.agreedTime.Unix() {
+			j.expectReview(review)
+			break
+		} else if isStarted[review.ID] {
+			j.expectReview(review)
+			continue
+		}
+		isStarted[review.ID] = true
+		group.Go(func() error { return j.reviewRecording(ctx, review) })
 	}
 	return group.Wait()
+}
+
+// prepareReviews reads the time, and then has etcd confirm the caches. So no setting that was confirmed before a due date is missed.
+func (j *janitor) prepareReviews(ctx context.Context) (err error) {
+	if j.storeTime, err = j.Archive.ReadStoreTime(ctx, j.Self.Name); err != nil {
+		return err
+	}
+	now := time.Now().UTC()
+	j.agreedTime = slices.MinFunc([]time.Time{now, j.storeTime}, time.Time.Compare)
+	if now.Sub(j.storeTime).Abs() > archive.MaxClockError {
+		j.warn("this node's clock differs from the store's, and retention follows the earlier one", "local_time", now, "store_time", j.storeTime)
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	if err := j.ConfirmCaches(ctx); err != nil {
+		return err
+	}
+	channels, _ := j.ListChannels()
+	j.setChannels(channels)
+	return nil
 }
 
 func (j *janitor) startListing(now time.Time) (isDue bool) {
@@ -130,15 +178,16 @@ func (j *janitor) isApplied(channel archive.Channel) bool {
 	return reflect.DeepEqual(j.applied[channel.ID], channel)
 }
 
-// syncChannel returns a channel's settings: those of etcd, which it stores, or the last stored ones if etcd has no such channel.
+// syncChannel stores what is new in etcd's copy of a channel, if there is one, and returns the settings that apply.
 func (j *janitor) syncChannel(ctx context.Context, channelID uint64) (archive.Channel, error) {
-	// A pass can be long, so j.channels only gives the name. Its settings could replace newer ones that a control node has stored.
+	// A pass can be long, so j.channels only gives the name.
 	current := j.FindChannel(j.channels[channelID].Name)
 	if current.ID != channelID {
 		return j.Archive.ReadChannel(ctx, channelID)
 	}
-	if err := j.Archive.UpdateChannel(ctx, current); err != nil {
-		return current, err
+	merged, err := j.Archive.UpdateChannel(ctx, current)
+	if err != nil {
+		return merged, err
 	}
 	if !j.isApplied(current) { // This node or a control node has scheduled the recordings.
 		j.expectReview(archive.Review{DueSeconds: time.Now().Unix() + 1})
@@ -146,12 +195,12 @@ func (j *janitor) syncChannel(ctx context.Context, channelID uint64) (archive.Ch
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	j.applied[channelID] = current
-	return current, nil
+	return merged, nil
 }
 
 func (j *janitor) reviewRecording(ctx context.Context, review archive.Review) error {
 	recording, err := j.Archive.ReadRecording(ctx, review.ID)
-	if errors.Is(err, archive.ErrNotFound) && time.Since(review.ScheduledAt) < creationTimeout {
+	if errors.Is(err, archive.ErrNotFound) && j.storeTime.Sub(review.ScheduledAt) < creationTimeout {
 		return nil
 	} else if errors.Is(err, archive.ErrNotFound) {
 		return j.Archive.CompleteReview(ctx, review)
@@ -174,30 +223,44 @@ func (j *janitor) applyRetention(ctx context.Context, recording *archive.Recordi
 	if err != nil {
 		return time.Time{}, err
 	}
-	// The channel may have been created with this ID since the start of the pass.
-	if current := j.FindChannel(channel.Name); current.ID == channel.ID {
-		channel = current
-	}
-	if isInterrupted, err := j.isInterrupted(ctx, recording, channel.Name); err != nil {
+	if recording, err = recording.CorrectAppendTime(ctx, j.storeTime); err != nil {
 		return time.Time{}, err
-	} else if isInterrupted {
-		if recording, err = recording.MarkInterrupted(ctx); err != nil {
-			return time.Time{}, err
-		}
 	}
-	return recording.ApplyRetention(ctx, channel.Settings, time.Now())
+	interruptionTime, err := j.findInterruptionTime(ctx, recording, channel.Name)
+	if err == nil && !interruptionTime.IsZero() && !interruptionTime.After(j.agreedTime) {
+		recording, err = recording.MarkInterrupted(ctx)
+	}
+	if err != nil {
+		return time.Time{}, err
+	}
+	if dueDate, err = recording.ApplyRetention(ctx, channel.Settings, j.agreedTime); interruptionTime.After(j.agreedTime) && interruptionTime.Before(dueDate) {
+		dueDate = interruptionTime
+	}
+	return dueDate, err
 }
 
-// isInterrupted reports whether an open recording's broadcast is over, although no spool seems to have its end.
-func (j *janitor) isInterrupted(ctx context.Context, recording *archive.Recording, channelName string) (bool, error) {
-	if recording.IsEnded || time.Since(recording.EndDate) < interruptionDelay || time.Since(j.findOldestChunkTime()) > gapDelay {
-		return false, nil
+// findInterruptionTime returns when an open recording whose broadcast is over counts as interrupted, and zero for any other.
+func (j *janitor) findInterruptionTime(ctx context.Context, recording *archive.Recording, channelName string) (time.Time, error) {
+	if recording.IsEnded || time.Since(j.findOldestChunkTime()) > gapDelay {
+		return time.Time{}, nil
+	}
+	interruptionTime := recording.GetAppendTime().Add(interruptionDelay)
+	// A node that has just started has not yet collected the origins' spools.
+	if delay := gapDelay - time.Since(j.startedAt); delay > 0 && interruptionTime.Before(j.agreedTime.Add(delay)) {
+		interruptionTime = j.agreedTime.Add(delay)
 	}
 	if j.FindChannel(channelName).ID != recording.ID.ChannelID || !slices.ContainsFunc(j.ListBroadcasts(), func(broadcast Broadcast) bool { return broadcast.ChannelName == channelName }) {
-		return true, nil
+		return interruptionTime, nil
+	} else if interruptionTime.After(j.agreedTime) {
+		return time.Time{}, nil
 	}
-	for newest, err := range j.Archive.ListBroadcasts(ctx, recording.ID.ChannelID, nil) {
-		return err == nil && newest != recording.ID, err
+	for newest, err := range j.Archive.ListRecordings(ctx, recording.ID.ChannelID, nil) {
+		if errors.Is(err, archive.ErrDamaged) {
+			continue
+		} else if err != nil || newest.ID == recording.ID {
+			return time.Time{}, err
+		}
+		return interruptionTime, nil
 	}
-	return false, nil
+	return time.Time{}, nil
 }

@@ -26,6 +26,7 @@ type memoryObjects struct {
 	mutex        sync.Mutex
 	objects      map[string]memoryObject
 	requestCount int
+	clockOffset  time.Duration
 }
 
 type memoryObject struct {
@@ -37,6 +38,13 @@ type memoryObject struct {
 // NewMemoryStore returns an empty store. Its copies share the objects.
 func NewMemoryStore() MemoryStore {
 	return MemoryStore{memoryObjects: &memoryObjects{objects: map[string]memoryObject{}}}
+}
+
+// SetClockOffset makes the dates of later writes differ from the local time.
+func (m MemoryStore) SetClockOffset(offset time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.clockOffset = offset
 }
 
 // CountRequests returns the number of requests that have taken effect.
@@ -94,7 +102,7 @@ func (m MemoryStore) writeObject(ctx context.Context, key string, expected *obje
 		if expected != nil && m.objects[key].version != *expected {
 			return "", objectstore.ErrConflict
 		}
-		m.objects[key] = memoryObject{data, objectstore.Version(fmt.Sprint(m.requestCount)), time.Now()}
+		m.objects[key] = memoryObject{data, objectstore.Version(fmt.Sprint(m.requestCount)), time.Now().Add(m.clockOffset)}
 		return m.objects[key].version, nil
 	})
 }

@@ -131,10 +131,13 @@ type latestKey struct{ channelID uint64 }
 // findLatestBroadcast returns the ID of a channel's newest broadcast, or 0.
 func (s *Service) findLatestBroadcast(ctx context.Context, channelID uint64) (media.TimelineID, error) {
 	return loadCached(ctx, s.states, latestKey{channelID}, func(ctx context.Context) (media.TimelineID, int, error) {
-		for id, err := range s.archive.ListBroadcasts(ctx, channelID, nil) {
-			return id.BroadcastID, 0, err
+		latest, err := s.archive.FindLatestRecording(ctx, channelID)
+		if errors.Is(err, archive.ErrNotFound) {
+			return 0, 0, nil
+		} else if err != nil {
+			return 0, 0, err
 		}
-		return 0, 0, nil
+		return latest.ID.BroadcastID, 0, nil
 	})
 }
 

@@ -38,6 +38,8 @@ type Channel struct {
 	EnforcesTokens bool `json:"enforces_tokens,omitempty"`
 	// RevocationID is random, and changes whenever a viewer is revoked. Two caches with the same one lack the same revocations.
 	RevocationID uint64 `json:"revocation_id,string,omitempty"`
+	// RetentionRevisions orders Settings against the archive's copy of them.
+	RetentionRevisions RetentionRevisions `json:"retention_revisions,omitzero"`
 }
 
 // StreamKey is the stored form of a secret that authorizes an encoder.

@@ -1,0 +1,69 @@
+package control
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/metadatatest"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/transport/memnet"
+)
+
+// restoreEarlierRetention restores a channel with a retention of 15 s, of which the archive has one of 1,000 s.
+func (f *fixture) restoreEarlierRetention(t *testing.T) (channelID uint64) {
+	ctx := t.Context()
+	channelID = f.createRecordedChannel(t, "shop").ID
+	_, err := f.client.UpdateSettings(ctx, "shop", admin.SettingsPatch{RetentionSeconds: new(int64(15))})
+	require.NoError(t, err)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
+	require.NoError(t, err)
+	backup, err := f.backup(request, noBody{})
+	require.NoError(t, err)
+	for _, seconds := range []int64{500, 1000} {
+		_, err = f.client.UpdateSettings(ctx, "shop", admin.SettingsPatch{RetentionSeconds: &seconds})
+		require.NoError(t, err)
+	}
+	require.NoError(t, f.client.DeleteChannel(ctx, "shop"))
+	_, err = f.Channels.Restore(ctx, backup.Channels)
+	require.NoError(t, err)
+	return channelID
+}
+
+func TestRestoredChannelTakesTheArchivesLaterRetention(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newArchiveFixture(t)
+		metadatatest.RunInBackground(t, f.MergeStoredRetentions)
+		f.restoreEarlierRetention(t)
+		time.Sleep(2 * mergeInterval)
+		channel, err := f.client.Channel(t.Context(), "shop")
+		require.NoError(t, err)
+		require.EqualValues(t, 1000, channel.Settings.RetentionSeconds)
+	})
+}
+
+func TestOnlyAChangeOfTheRetentionShortensItAfterARestore(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newArchiveFixture(t)
+		channelID := f.restoreEarlierRetention(t)
+		for _, step := range []struct {
+			patch    admin.SettingsPatch
+			expected metadata.RecordingSettings
+		}{
+			{admin.SettingsPatch{ThinningSeconds: new(int64(5))}, metadata.RecordingSettings{RetentionSeconds: 1000, ThinningSeconds: 5}},
+			{admin.SettingsPatch{RetentionSeconds: new(int64(15))}, metadata.RecordingSettings{RetentionSeconds: 15, ThinningSeconds: 5}},
+		} {
+			channel, err := f.client.UpdateSettings(t.Context(), "shop", step.patch)
+			require.NoError(t, err)
+			require.Equal(t, step.expected, channel.Settings.RecordingSettings)
+			stored, err := f.Archive.ReadChannel(t.Context(), channelID)
+			require.NoError(t, err)
+			require.Equal(t, step.expected, stored.Settings)
+		}
+	})
+}
