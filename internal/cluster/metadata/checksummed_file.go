@@ -3,11 +3,11 @@ package metadata
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
-	"path/filepath"
+
+	"vaselka/internal/transport/durablefile"
 )
 
 // WriteChecksummedFile stores value as a line of JSON and a line with its CRC-32. A power loss leaves the previous or the new
@@ -17,7 +17,7 @@ func WriteChecksummedFile(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(path, appendChecksum(text), (*os.File).Sync)
+	return durablefile.Replace(durablefile.File{Path: path, Data: appendChecksum(text), Mode: 0o600})
 }
 
 // ReadChecksummedFile leaves value unchanged if the checksum does not match.
@@ -35,31 +35,4 @@ func ReadChecksummedFile(path string, value any) error {
 
 func appendChecksum(text []byte) []byte {
 	return fmt.Appendf(nil, "%s\n%08x\n", text, crc32.ChecksumIEEE(text))
-}
-
-func replaceFile(path string, data []byte, syncFile func(*os.File) error) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, syncFile(file), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	return SyncDirectory(filepath.Dir(path), syncFile)
-}
-
-// SyncDirectory makes the names in a directory outlast a power loss.
-func SyncDirectory(path string, syncFile func(*os.File) error) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(syncFile(directory), directory.Close())
 }

@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/pemfile"
 )
 
 // ErrRevoked is wrapped by the error for a revoked certificate.
@@ -33,7 +35,8 @@ type Credentials struct {
 
 type loadedFiles struct {
 	Files
-	config *tls.Config
+	config       *tls.Config
+	authorityPEM []byte
 }
 
 // verifiedPeer is the other end of an open connection.
@@ -52,6 +55,9 @@ func OpenCredentials(self Identity, locate func() Files) (*Credentials, error) {
 // Reload reads the files again. After an error, the previous ones stay in use. Calls must not overlap.
 func (c *Credentials) Reload() (isChanged bool, err error) {
 	next := &loadedFiles{Files: c.locate()}
+	if next.authorityPEM, err = pemfile.Read(next.Authority); err != nil {
+		return false, err
+	}
 	if next.config, err = LoadNodeConfig(next.Files); err != nil {
 		return false, err
 	}
@@ -72,6 +78,17 @@ func (c *Credentials) Reload() (isChanged bool, err error) {
 
 // GetFiles returns the paths that were loaded last.
 func (c *Credentials) GetFiles() Files { return c.loaded.Load().Files }
+
+// EncodePEM returns what was loaded last, whatever the files have now: the authorities, and the node's chain followed by its key.
+func (c *Credentials) EncodePEM() (authorities, keyPair []byte, _ error) {
+	loaded := c.loaded.Load()
+	own := loaded.config.Certificates[0]
+	for _, certificate := range own.Certificate {
+		keyPair = append(keyPair, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
+	}
+	key, err := x509.MarshalPKCS8PrivateKey(own.PrivateKey)
+	return loaded.authorityPEM, append(keyPair, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), err
+}
 
 // GetCertificate returns the certificate that new connections present.
 func (c *Credentials) GetCertificate() *x509.Certificate {

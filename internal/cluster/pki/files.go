@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/durablefile"
 	"vaselka/internal/transport/pemfile"
 )
 
@@ -216,10 +217,8 @@ func checkHasNoKey(directory string) error {
 }
 
 func writeKeyPair(files Files, pair KeyPair) error {
-	if err := os.WriteFile(files.Key, pair.Key, 0o600); err != nil {
-		return err
-	}
-	return os.WriteFile(files.Certificate, pair.Certificate, 0o644)
+	return durablefile.Replace(
+		durablefile.File{Path: files.Key, Data: pair.Key, Mode: 0o600}, durablefile.File{Path: files.Certificate, Data: pair.Certificate, Mode: 0o644})
 }
 
 // LoadRoots reads a PEM file of certificate authorities.

@@ -13,6 +13,7 @@ import (
 
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/node/config"
+	"vaselka/internal/transport/durablefile"
 )
 
 // DescriptionName is the file in a data directory that describes a running cluster.
@@ -61,7 +62,7 @@ func (d dataDirectory) writeCredentials(nodes []*Node) (adminToken string, err e
 	adminToken, err = config.ReadSecret(d.tokenPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		adminToken = rand.Text()
-		err = os.WriteFile(d.tokenPath(), []byte(adminToken+"\n"), 0o600)
+		err = durablefile.Replace(durablefile.File{Path: d.tokenPath(), Data: []byte(adminToken + "\n"), Mode: 0o600})
 	}
 	return adminToken, err
 }
@@ -109,8 +110,5 @@ func writeJSONFile(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".tmp", append(data, '\n'), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+	return durablefile.Replace(durablefile.File{Path: path, Data: append(data, '\n'), Mode: 0o600})
 }

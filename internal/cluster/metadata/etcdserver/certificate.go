@@ -2,7 +2,6 @@ package etcdserver
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -19,43 +18,35 @@ import (
 
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/transport/pemfile"
+	"vaselka/internal/transport/durablefile"
 	"vaselka/internal/transport/wait"
 )
 
 // revocationCheckInterval bounds the time for which a member exchanges Raft messages with a revoked one.
 const revocationCheckInterval = 100 * time.Millisecond
 
-// linkCertificate gives etcd, which reads fixed paths for each connection that it opens, links to files. It copies only a file that
-// has a byte order mark, which etcd cannot parse, so that keys otherwise stay out of the data directory.
-func linkCertificate(files pki.Files, dataDirectory string) (pki.Files, error) {
+// copyCertificate gives etcd, which reads fixed paths for each connection that it opens, a copy of the loaded credentials. The
+// operator's files may be half replaced. One file has the certificate and the key, so that they change together.
+func copyCertificate(credentials *pki.Credentials, dataDirectory string) (pki.Files, error) {
 	directory := filepath.Join(dataDirectory, "certificates")
-	for name, path := range map[string]*string{"ca.crt": &files.Authority, "member.crt": &files.Certificate, "member.key": &files.Key} {
-		source, pathErr := filepath.Abs(*path)
-		stored, storedErr := os.ReadFile(source)
-		converted, err := pemfile.Read(source)
-		*path = filepath.Join(directory, name)
-		temporaryPath := *path + ".new"
-		if err = cmp.Or(pathErr, storedErr, err, os.MkdirAll(directory, 0o700), os.RemoveAll(temporaryPath)); err != nil {
-			return files, err
-		}
-		if bytes.Equal(stored, converted) {
-			err = os.Symlink(source, temporaryPath)
-		} else {
-			err = os.WriteFile(temporaryPath, converted, 0o600)
-		}
-		if err = cmp.Or(err, os.Rename(temporaryPath, *path)); err != nil {
-			return files, err
-		}
+	keyPairPath := filepath.Join(directory, "member.pem")
+	files := pki.Files{Authority: filepath.Join(directory, "authority.pem"), Certificate: keyPairPath, Key: keyPairPath}
+	authorities, keyPair, err := credentials.EncodePEM()
+	if err != nil {
+		return files, err
 	}
-	return files, nil
+	copies := []durablefile.File{{Path: files.Authority, Data: authorities, Mode: 0o600}, {Path: keyPairPath, Data: keyPair, Mode: 0o600}}
+	return files, durablefile.Replace(slices.DeleteFunc(copies, func(file durablefile.File) bool {
+		stored, _ := os.ReadFile(file.Path) // One that cannot be read is replaced.
+		return bytes.Equal(stored, file.Data)
+	})...)
 }
 
-// RelinkCertificate must follow each change of the files of Config.Credentials.
+// RelinkCertificate must follow each reload of Config.Credentials.
 func (m *Member) RelinkCertificate() error {
 	m.linkMutex.Lock()
 	defer m.linkMutex.Unlock()
-	_, err := linkCertificate(m.config.Credentials.GetFiles(), m.config.DataDirectory)
+	_, err := copyCertificate(m.config.Credentials, m.config.DataDirectory)
 	return err
 }
 

@@ -27,6 +27,7 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/witness"
+	"vaselka/internal/transport/durablefile"
 )
 
 // dataDirectory is that of one member, whose files are in the subdirectory "member".
@@ -233,7 +234,7 @@ func (d dataDirectory) createData(log raftLog, database io.Reader) error {
 	}
 	_, err = io.Copy(file, database)
 	identity, identityErr := proto.Marshal(log.identity)
-	if err := errors.Join(err, identityErr, file.Sync(), file.Close(), metadata.SyncDirectory(filepath.Dir(path), (*os.File).Sync)); err != nil {
+	if err := errors.Join(err, identityErr, file.Sync(), file.Close(), durablefile.SyncDirectory(filepath.Dir(path))); err != nil {
 		return err
 	}
 	writer, err := wal.Create(zap.NewNop(), d.getWALPath(), identity)
@@ -257,5 +258,5 @@ func (d dataDirectory) completeInstallation() error {
 			return err
 		}
 	}
-	return cmp.Or(os.Rename(d.getPath("member-next"), d.getPath("member")), metadata.SyncDirectory(string(d), (*os.File).Sync))
+	return cmp.Or(os.Rename(d.getPath("member-next"), d.getPath("member")), durablefile.SyncDirectory(string(d)))
 }

@@ -17,6 +17,7 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/witness"
+	"vaselka/internal/transport/durablefile"
 	"vaselka/internal/transport/wait"
 )
 
@@ -133,5 +134,5 @@ func (d dataDirectory) loadOrCreateToken() (string, error) {
 		return string(token), nil
 	}
 	token := rand.Text()
-	return token, cmp.Or(os.MkdirAll(d.getPath("member"), 0o700), os.WriteFile(path, []byte(token), 0o600))
+	return token, durablefile.Replace(durablefile.File{Path: path, Data: []byte(token), Mode: 0o600})
 }

@@ -127,7 +127,7 @@ func (c *Config) openCredentials() (err error) {
 func buildURLs(address string) []url.URL { return []url.URL{{Scheme: "https", Host: address}} }
 
 func buildTLSInfo(config Config) (client, peer transport.TLSInfo, _ error) {
-	certificate, err := linkCertificate(config.Credentials.GetFiles(), config.DataDirectory)
+	certificate, err := copyCertificate(config.Credentials, config.DataDirectory)
 	client = transport.TLSInfo{
 		CertFile:       certificate.Certificate,
 		KeyFile:        certificate.Key,
