@@ -55,7 +55,7 @@ such as VASELKA_ADMIN_URL and VASELKA_ADMIN_TOKEN.`,
 
 // applyEnvironment lets --admin-token-file on the command line take precedence over VASELKA_ADMIN_TOKEN, and --data-dir
 // over VASELKA_ADMIN_URL and the credentials of that cluster.
-func (o *adminOptions) applyEnvironment(command *cobra.Command) error {
+func (o *adminOptions) applyEnvironment(command *cobra.Command, ignoredNames ...string) error {
 	if o.tokenPath != "" {
 		command.Flag("admin-token").Changed = true
 	}
@@ -64,7 +64,7 @@ func (o *adminOptions) applyEnvironment(command *cobra.Command) error {
 			command.Flag(name).Changed = true
 		}
 	}
-	return applyEnvironment(command)
+	return applyEnvironment(command, ignoredNames...)
 }
 
 func (o *adminOptions) newClient() (client *admin.Client, err error) {
@@ -111,7 +111,7 @@ func (c adminCall[R]) buildCommand(options *adminOptions) *cobra.Command {
 		Short: c.summary,
 		Args:  c.arguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := options.applyEnvironment(command); err != nil {
+			if err := options.applyEnvironment(command, listNodeFlagNames(command)...); err != nil {
 				return err
 			}
 			client, err := options.newClient()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -50,4 +51,20 @@ func TestTokenFileWithSeveralLinesIsRefused(t *testing.T) {
 	t.Chdir(t.TempDir())
 	require.NoError(t, os.WriteFile("token", []byte("Admin token\r\ntoken-from-the-file\r\n"), 0o600))
 	require.ErrorContains(t, runCommandLine(t, "channel list --admin-token-file token --admin-url http://127.0.0.1:1"), "token has several lines")
+}
+
+func TestChannelSetIgnoresTheRegionOfTheMachinesNodes(t *testing.T) {
+	t.Setenv("VASELKA_REGION", "us")
+	t.Setenv("VASELKA_ADMIN_TOKEN", "token")
+	var patches []admin.SettingsPatch
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var patch admin.SettingsPatch
+		assert.NoError(t, json.NewDecoder(request.Body).Decode(&patch))
+		patches = append(patches, patch)
+		fmt.Fprint(writer, "{}")
+	}))
+	defer server.Close()
+	require.NoError(t, runCommandLine(t, "channel set shop --suspended --admin-url "+server.URL))
+	require.NoError(t, runCommandLine(t, "channel set shop --region eu --admin-url "+server.URL))
+	assert.Equal(t, []admin.SettingsPatch{{IsSuspended: new(true)}, {Region: new("eu")}}, patches)
 }
