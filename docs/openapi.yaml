@@ -3,7 +3,7 @@ info:
   title: Vaselka Live admin API
   version: "1"
   description: >-
-    Served by every control node. Request bodies are JSON of at most 64 KiB (64 MiB for a restore), and unknown fields
+    Served by every control node. Request bodies are JSON of at most 64 KiB (any size for a restore), and unknown fields
     are refused. A 503 means that etcd or the channel's writer did not answer; a write may have been applied.
 servers:
   - url: http://127.0.0.1:8403
@@ -325,6 +325,7 @@ paths:
     get:
       operationId: getBackup
       summary: Get all channels with their hashed keys, at one etcd revision
+      description: 400 for a request with Go's default User-Agent and a Content-Type, which is the command of a release that would omit fields.
       responses:
         "200": { description: The backup, content: { application/json: { schema: { $ref: "#/components/schemas/Backup" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -903,7 +904,9 @@ components:
                     sha256: { type: string }
                     created_at: { type: string, format: date-time }
         omitted_outputs: { type: array, items: { $ref: "#/components/schemas/OmittedOutput" }, description: "A backup lacks their keys, so a restore cannot create them" }
-        pathway_weights: { type: object, additionalProperties: { type: integer }, description: A restore keeps the weights that the cluster has }
+        pathway_weights: { type: object, additionalProperties: { type: integer }, description: Only a recovery restores them }
+        drained_regions: { type: array, items: { type: string }, description: Only a recovery restores them }
+        suspended_deleted_ids: { type: array, items: { type: string }, description: IDs of the channels that were suspended when they were deleted }
         revoked_admin_tokens: { type: array, items: { type: string }, description: "Names that no later restore creates; since version 3" }
         revoked_admin_token_hashes:
           type: object
@@ -943,6 +946,9 @@ components:
       properties:
         restored_count: { type: integer }
         existing_names: { type: array, items: { type: string }, description: Channels that existed and were not changed }
+        renamed_names: { type: array, items: { type: string }, description: Channels that were not restored because one of another name has their ID }
+        suspended_names: { type: array, items: { type: string }, description: "Restored channels that were, or may have been, suspended after the backup" }
+        drained_regions: { type: array, items: { type: string }, description: Regions that a recovery has left drained }
         missing_outputs: { type: array, items: { $ref: "#/components/schemas/OmittedOutput" }, description: Outputs of the backup that must be added again }
     OmittedOutput:
       type: object

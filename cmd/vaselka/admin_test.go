@@ -1,11 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -67,4 +70,25 @@ func TestChannelSetIgnoresTheRegionOfTheMachinesNodes(t *testing.T) {
 	require.NoError(t, runCommandLine(t, "channel set shop --suspended --admin-url "+server.URL))
 	require.NoError(t, runCommandLine(t, "channel set shop --region eu --admin-url "+server.URL))
 	assert.Equal(t, []admin.SettingsPatch{{IsSuspended: new(true)}, {Region: new("eu")}}, patches)
+}
+
+func TestBackupAndRestoreKeepTheFieldsOfALaterRelease(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv("VASELKA_ADMIN_TOKEN", "token")
+	const backup = `{"version": 9, "channels": {"shop": {"id": "7", "later_field": 18446744073709551615}}}`
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			body, _ := io.ReadAll(request.Body)
+			assert.Equal(t, strings.ReplaceAll(backup, " ", ""), string(body))
+		}
+		fmt.Fprint(writer, backup)
+	}))
+	defer server.Close()
+	var output bytes.Buffer
+	command := newRootCommand()
+	command.SetOut(&output)
+	command.SetArgs([]string{"channel", "backup", "--admin-url", server.URL})
+	require.NoError(t, command.Execute())
+	require.NoError(t, os.WriteFile("backup.json", output.Bytes(), 0o600))
+	require.NoError(t, runCommandLine(t, "channel restore backup.json --admin-url "+server.URL))
 }

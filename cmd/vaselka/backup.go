@@ -17,14 +17,24 @@ import (
 
 func newBackupCommand(options *adminOptions) *cobra.Command {
 	var command *cobra.Command
-	command = adminCall[admin.Backup]{
+	command = adminCall[json.RawMessage]{
 		use: "backup", summary: "Print all channels and their hashed keys as JSON", arguments: cobra.NoArgs,
-		call: func(ctx context.Context, client *admin.Client, _ []string) (admin.Backup, error) {
-			backup, err := client.Backup(ctx)
-			if count := len(backup.OmittedOutputs); count > 0 {
+		call: func(ctx context.Context, client *admin.Client, _ []string) (json.RawMessage, error) {
+			backup, err := client.BackupJSON(ctx)
+			if err != nil {
+				return nil, err
+			}
+			var summary struct {
+				Version        int        `json:"version"`
+				OmittedOutputs []struct{} `json:"omitted_outputs"`
+			}
+			if json.Unmarshal(backup, &summary) != nil || summary.Version == 0 {
+				return nil, fmt.Errorf("the response is %.80q, expected a backup", backup)
+			}
+			if count := len(summary.OmittedOutputs); count > 0 {
 				command.PrintErrf("warning: the backup has no keys of outputs, so it cannot restore the %d in omitted_outputs; keep their URLs elsewhere\n", count)
 			}
-			return backup, err
+			return backup, nil
 		},
 	}.buildCommand(options)
 	return command
@@ -38,10 +48,19 @@ func newRestoreCommand(options *adminOptions) *cobra.Command {
 			if err != nil {
 				return admin.RestoreResult{}, err
 			}
-			return client.RestoreBackup(ctx, backup)
+			return client.RestoreBackupJSON(ctx, backup)
 		},
 		print: func(output io.Writer, result admin.RestoreResult) {
 			fmt.Fprintf(output, "%d channels restored; %d already existed and were not changed\n", result.RestoredCount, len(result.ExistingNames))
+			for _, name := range result.RenamedNames {
+				fmt.Fprintf(output, "%s was not restored, because a channel of another name has its ID\n", name)
+			}
+			for _, name := range result.SuspendedNames {
+				fmt.Fprintf(output, "%s is suspended, because it was or may have been when it was deleted; \"vaselka channel set %[1]s --suspended=false\" lifts that\n", name)
+			}
+			for _, name := range result.DrainedRegions {
+				fmt.Fprintf(output, "region %s is drained, as it was before the recovery; \"vaselka region resume %[1]s\" ends that\n", name)
+			}
 			if len(result.MissingOutputs) > 0 {
 				fmt.Fprintln(output, "A backup has no keys of outputs. Add these again with \"vaselka channel add-output\":\nCHANNEL\tID\tTARGET\tRUNG")
 			}
@@ -52,8 +71,8 @@ func newRestoreCommand(options *adminOptions) *cobra.Command {
 	}.buildCommand(options)
 }
 
-// readBackup is as strict as the admin API, which sees only the fields that are decoded here.
-func readBackup(path string) (backup admin.Backup, err error) {
+// readBackup checks only that the file is a backup. The control node knows the fields of its release.
+func readBackup(path string) (backup json.RawMessage, err error) {
 	text, err := config.ReadText(path)
 	if err != nil {
 		return backup, err
@@ -62,12 +81,15 @@ func readBackup(path string) (backup admin.Backup, err error) {
 		return backup, fmt.Errorf("%s is empty", path)
 	}
 	decoder := json.NewDecoder(strings.NewReader(text))
-	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&backup); err != nil {
 		return backup, fmt.Errorf(`%s is not the output of "vaselka channel backup": %w`, path, err)
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return backup, fmt.Errorf("%s has data after its first backup", path)
+	}
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(backup, &fields) != nil || fields["channels"] == nil {
+		return backup, fmt.Errorf(`%s is not the output of "vaselka channel backup": it has no field "channels"`, path)
 	}
 	return backup, nil
 }

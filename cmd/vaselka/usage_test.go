@@ -40,7 +40,7 @@ func TestMistakesAreExplained(t *testing.T) {
 		{"channel list --admin-url 127.0.0.1:8403", `admin URL "127.0.0.1:8403" must start with http:// or https://`},
 		{"channel list --admin-url localhost:8403", `admin URL "localhost:8403" must start with http:// or https://`},
 		{"channel list", "no control node accepts connections"},
-		{"channel restore cluster.json", `unknown field "nodes"`},
+		{"channel restore cluster.json", `it has no field "channels"`},
 		{"channel restore empty.json", "empty.json is empty"},
 		{"channel restore twice.json", "twice.json has data after its first backup"},
 		{"bench", "Usage: vaselka bench SCENARIO.yaml"},

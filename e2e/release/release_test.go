@@ -24,6 +24,7 @@ const (
 	secondReleaseCommit = "bfba07e3eae61c5e00e5f18d75b935d28a1db2a8"
 	thirdReleaseCommit  = "87da2dd248791b26155d7e4e6e0043041935ded8"
 	fourthReleaseCommit = "219071b648cfa760a4db9a178cbf3b2b431351dd"
+	fifthReleaseCommit  = "e70ce452f4a6bfd8c22023985e9911f4ef9f9d1c"
 )
 
 // buildCommit returns the path of the binary of an earlier commit, with that commit's dependencies. Call it before
@@ -53,6 +54,9 @@ func TestDataOfThirdReleaseOpens(t *testing.T) { testReleasedDataOpens(t, thirdR
 
 //ci:cores 4
 func TestDataOfFourthReleaseOpens(t *testing.T) { testReleasedDataOpens(t, fourthReleaseCommit) }
+
+//ci:cores 4
+func TestDataOfFifthReleaseOpens(t *testing.T) { testReleasedDataOpens(t, fifthReleaseCommit) }
 
 // testReleasedDataOpens kills a released cluster during a broadcast. It starts the binary under test on those data
 // directories, and then on empty ones with the release's backup.

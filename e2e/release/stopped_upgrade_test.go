@@ -75,14 +75,48 @@ func TestUpgradeWithAStop(t *testing.T) {
 	stray := cluster.FindNode("edge-2")
 	drainNode(t, stray)
 	startNodeFrom(t, stray, releasedExecutable)
-	waitUntilHealthy(t, stray)
-	statusCode, _ := harness.FetchURL(t, stray.URL+"/live/shop/720p.m3u8")
-	assert.Equal(t, http.StatusServiceUnavailable, statusCode)
 	harness.WaitUntil(t, "the reason for refusing "+stray.Name, func() bool {
 		return slices.ContainsFunc(cluster.Nodes, func(node *launcher.Node) bool {
 			return hasLogText(t, node, "refused a node of an incompatible release")
 		})
 	})
+	assert.False(t, isAnswering("http://"+stray.Address("http")), "the stray node is healthy")
+	statusCode, _ := harness.FetchURL(t, stray.URL+"/live/shop/720p.m3u8")
+	assert.Equal(t, http.StatusServiceUnavailable, statusCode)
+}
+
+// TestControlNodeThatMissedTheUpgradeChangesNothing starts a member of etcd whose release deletes the keys that it does not know.
+//
+//ci:cores 4
+func TestControlNodeThatMissedTheUpgradeChangesNothing(t *testing.T) {
+	cluster := harness.StartCluster(t, launcher.Config{Executable: buildCommit(t, fourthReleaseCommit), NodeCounts: map[topology.Role]int{
+		topology.RoleControl: 3, topology.RoleOrigin: 3, topology.RoleRelay: 0, topology.RoleEdge: 1,
+	}})
+	harness.RunChannelCommand(t, cluster, "create", "shop")
+	stray := cluster.FindNode("control-3")
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	upgraded := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *launcher.Node) bool { return node == stray })
+	for _, node := range upgraded {
+		if node.Role == topology.RoleControl {
+			node.Command = append(node.Command, "--etcd-unverified-nodes="+stray.Name, "--playback-key-file="+harness.WriteTemporaryFile(t, "keys", strings.Repeat("k", 40)))
+		}
+		startNodeFrom(t, node, harness.ExecutablePath)
+	}
+	for _, node := range upgraded {
+		waitUntilHealthy(t, node)
+	}
+	harness.WaitUntil(t, "the revocation", func() bool { return cluster.Admin.RevokeViewer(t.Context(), "shop", "viewer-7") == nil })
+
+	require.NoError(t, stray.Start())
+	for _, text := range []string{"upgrade or remove it", "has not named the protocol version"} {
+		harness.WaitUntil(t, "the log line "+text, func() bool {
+			return slices.ContainsFunc(upgraded, func(node *launcher.Node) bool { return hasLogText(t, node, text) })
+		})
+	}
+	assert.False(t, isAnswering(stray.URL), "the stray node is healthy")
+	assert.Contains(t, harness.RunChannelCommand(t, cluster, "revoked-viewers", "shop"), "viewer-7")
 }
 
 func startNodeFrom(t *testing.T, node *launcher.Node, executable string) {

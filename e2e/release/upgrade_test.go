@@ -33,13 +33,12 @@ type rollingUpgrade struct {
 	faultCount int
 }
 
-// TestRollingUpgrade follows the procedure of docs/guide/operations.md, with a failover from each version to the other. No earlier
-// release has the present protocol version, so both versions are the binary under test.
+// TestRollingUpgrade follows the procedure of docs/guide/operations.md, with a failover from each version to the other.
 //
 //ci:extended the bystanders may not stall
 //ci:cores 4
 func TestRollingUpgrade(t *testing.T) {
-	releasedExecutable := harness.ExecutablePath
+	releasedExecutable := buildCommit(t, fifthReleaseCommit)
 	cluster := harness.StartCluster(t, launcher.Config{
 		Executable: releasedExecutable,
 		// With three origins, every channel has stores of both versions.

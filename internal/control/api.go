@@ -27,11 +27,7 @@ import (
 	"vaselka/internal/restream"
 )
 
-const (
-	maxRequestSize = 64 << 10
-	// maxBackupSize holds about 300,000 channels.
-	maxBackupSize = 64 << 20
-)
+const maxRequestSize = 64 << 10
 
 // Config holds the dependencies of the API. The caller runs the directory and the tables.
 type Config struct {

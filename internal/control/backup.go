@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"vaselka/internal/cluster/metadata"
@@ -23,8 +24,18 @@ const (
 	maxSequenceLimit uint64 = 1 << 36
 )
 
+// isEarlierCommand recognizes the commands that decode a backup and print only the fields that they know. They name no release,
+// but are Go clients that declare a body in a GET.
+func isEarlierCommand(request *http.Request) bool {
+	return strings.HasPrefix(request.UserAgent(), "Go-http-client/") && request.Header.Get("Content-Type") != ""
+}
+
 // backup leaves out log states, which describe broadcasts in progress and are obsolete within seconds.
 func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
+	if isEarlierCommand(request) {
+		return admin.Backup{}, newError(http.StatusBadRequest,
+			`the "vaselka channel backup" of an earlier release would omit parts of the backup, expected that of this release; any other program must send its own User-Agent`)
+	}
 	if err := a.Channels.CheckPopulated(request.Context()); err != nil {
 		return admin.Backup{}, err // An empty backup could replace the one that the cluster waits for.
 	}
@@ -45,6 +56,12 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 		return admin.Backup{}, err
 	}
 	if backup.PathwayWeights, err = a.Pathways.ReadWeights(request.Context()); err != nil {
+		return admin.Backup{}, err
+	}
+	if backup.DrainedRegions, err = a.DrainedRegions.ReadNames(request.Context()); err != nil {
+		return admin.Backup{}, err
+	}
+	if backup.SuspendedDeletedIDs, err = a.listSuspendedDeletedIDs(request.Context(), backup.Channels); err != nil {
 		return admin.Backup{}, err
 	}
 	if backup.RevokedCertificates, err = a.readRevocations(request.Context()); err != nil {
@@ -101,6 +118,13 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 			return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: revoked_certificates: %v", err)
 		}
 	}
+	if index := slices.IndexFunc(backup.DrainedRegions, func(name string) bool { return !topology.IsValidLabel(name) }); index >= 0 {
+		return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: drained_regions has %.200q, expected a region's name", backup.DrainedRegions[index])
+	}
+	suspendedIDs, err := parseSuspendedDeletedIDs(backup)
+	if err != nil {
+		return admin.RestoreResult{}, err
+	}
 	if err := validateNodeRoles(backup.NodeRoles); err != nil {
 		return admin.RestoreResult{}, err
 	}
@@ -128,24 +152,46 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	if err := a.restoreRoster(request.Context(), backup); err != nil {
 		return admin.RestoreResult{}, err
 	}
-	if err := a.restorePathwayWeights(request.Context(), backup.PathwayWeights); err != nil {
+	drainedRegions, err := a.restoreClusterSettings(request.Context(), backup)
+	if err != nil {
+		return admin.RestoreResult{}, err
+	}
+	if err := a.Channels.RestoreSuspendedIDs(request.Context(), suspendedIDs); err != nil {
 		return admin.RestoreResult{}, err
 	}
 	if err := a.restoreRevokedViewers(request.Context(), backup); err != nil {
 		return admin.RestoreResult{}, err
 	}
-	for name, channel := range backup.Channels {
-		channel.EnforcesTokens = channel.EnforcesTokens || a.TokenKeys != nil
-		backup.Channels[name] = channel
-	}
 	missingOutputs, err := a.selectMissingOutputs(request.Context(), backup)
 	if err != nil {
 		return admin.RestoreResult{}, err
 	}
-	existingNames, err := a.Channels.Restore(request.Context(), backup.Channels)
+	outcome, err := a.Channels.Restore(request.Context(), metadata.ChannelBackup{
+		Channels: backup.Channels, CreatedAt: backup.CreatedAt, EnforcesTokens: a.TokenKeys != nil,
+		IsOfThisHistory: backup.HistoryID != "" && backup.HistoryID == a.Channels.GetHistoryID(),
+	})
 	return admin.RestoreResult{
-		RestoredCount: len(backup.Channels) - len(existingNames), ExistingNames: append([]string{}, existingNames...), MissingOutputs: missingOutputs,
+		RestoredCount: len(backup.Channels) - len(outcome.ExistingNames) - len(outcome.RenamedNames), ExistingNames: append([]string{}, outcome.ExistingNames...),
+		RenamedNames: outcome.RenamedNames, SuspendedNames: outcome.SuspendedNames, DrainedRegions: drainedRegions, MissingOutputs: missingOutputs,
 	}, err
+}
+
+// restoreClusterSettings applies only to a recovery, because a running cluster has newer settings. It returns the regions that
+// stay drained as in the backup.
+func (a *API) restoreClusterSettings(ctx context.Context, backup admin.Backup) (drainedRegions []string, _ error) {
+	deleted, err := a.Channels.ListDeleted(ctx)
+	if err != nil || a.continuesBackup(backup) {
+		return nil, err
+	}
+	for _, channel := range backup.Channels {
+		if deleted[channel.ID].HasState() {
+			return nil, nil
+		}
+	}
+	if err := a.restorePathwayWeights(ctx, backup.PathwayWeights); err != nil || len(backup.DrainedRegions) == 0 {
+		return nil, err
+	}
+	return a.DrainedRegions.RestoreNames(ctx, backup.DrainedRegions)
 }
 
 // mergeToken returns a name's value after the restore of restored, from a backup of backupTime. Hashes need no order

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"reflect"
 	"strings"
@@ -21,7 +22,7 @@ import (
 func decodeBody[T any](request *http.Request) (value T, err error) {
 	maxSize := int64(maxRequestSize)
 	if _, isBackup := any(value).(admin.Backup); isBackup {
-		maxSize = maxBackupSize
+		maxSize = math.MaxInt64 // Only the scope admin reaches this, and each backup that a cluster has written must be accepted.
 	}
 	// encoding/json would replace invalid UTF-8 without an error.
 	toUTF8 := transform.Chain(unicode.BOMOverride(transform.Nop), encoding.UTF8Validator)

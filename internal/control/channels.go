@@ -83,6 +83,11 @@ func (a *API) createChannel(request *http.Request, body admin.CreateChannelReque
 			return admin.IssuedKey{}, err
 		}
 		channel.RevocationID = metadata.GenerateRevocationID() // The ID's revoked viewers stay revoked.
+		deleted, err := a.Channels.GetDeleted(request.Context(), body.ArchivedID)
+		if err != nil {
+			return admin.IssuedKey{}, err
+		}
+		channel.Settings.IsSuspended = deleted.Channel.Settings.IsSuspended
 	}
 	channel.Settings.Labels = body.Labels
 	channel.EnforcesTokens, issued.ChannelID = a.TokenKeys != nil, channel.ID

@@ -105,7 +105,7 @@ func (a *API) restoreRevokedViewers(ctx context.Context, backup admin.Backup) er
 	for _, entry := range a.Channels.ListCached() {
 		existingIDs[entry.Value.ID] = true
 	}
-	viewers := slices.DeleteFunc(backup.RevokedViewers, func(viewer metadata.RevokedViewer) bool { return existingIDs[viewer.ChannelID] })
+	viewers := slices.DeleteFunc(slices.Clone(backup.RevokedViewers), func(viewer metadata.RevokedViewer) bool { return existingIDs[viewer.ChannelID] })
 	return a.Channels.RestoreRevokedViewers(ctx, viewers)
 }
 

@@ -1,8 +1,11 @@
 package access
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net"
@@ -18,6 +21,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	grpcmetadata "google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -150,7 +154,7 @@ func TestEdgeInEtcd(t *testing.T) {
 		{denied, "Maintenance/Alarm", &pb.AlarmRequest{}},
 		{denied, "Maintenance/Snapshot", &pb.SnapshotRequest{}},
 	} {
-		stream, err := connection.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, "/etcdserverpb."+test.method)
+		stream, err := connection.NewStream(grpcmetadata.AppendToOutgoingContext(t.Context(), "vaselka-protocol-version", "2"), &grpc.StreamDesc{ServerStreams: true}, "/etcdserverpb."+test.method)
 		require.NoError(t, err)
 		require.NoError(t, stream.SendMsg(test.request))
 		err = stream.RecvMsg(new(emptypb.Empty))
@@ -226,4 +230,29 @@ func BenchmarkAuthorizeRead(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+func TestOnlyProcessesOfThisProtocolVersionWriteToEtcd(t *testing.T) {
+	authorizers := newAuthorizers(t)
+	connection, err := grpc.NewClient(startEtcd(t, authorizers), grpc.WithTransportCredentials(credentials.NewTLS(loadConfig(t, authorizers[control]))))
+	require.NoError(t, err)
+	defer connection.Close()
+	send := func(request *pb.TxnRequest, headers ...string) codes.Code {
+		_, err := pb.NewKVClient(connection).Txn(grpcmetadata.AppendToOutgoingContext(t.Context(), headers...), request)
+		return status.Code(err)
+	}
+	const secretHeader = "vaselka-process-secret"
+	register := func(secret string, protocolVersion int) codes.Code {
+		hash := sha256.Sum256([]byte(secret))
+		node, err := json.Marshal(topology.Node{Name: secret, Role: control, BootID: binary.BigEndian.Uint64(hash[:]), ProtocolVersion: protocolVersion})
+		require.NoError(t, err)
+		value := fmt.Sprintf(`{"version":1,"value":%s}`, node)
+		return send(&pb.TxnRequest{Success: append(buildPut("nodes/other/"+secret, value, 0), buildPut("roster/control/"+secret, value, 0)...)}, secretHeader, secret)
+	}
+	deletion := buildDeletion("catalog/.viewers/7/viewer-7", nil)
+	assert.Equal(t, codes.PermissionDenied, register("fourth-release", 0))
+	assert.Equal(t, codes.PermissionDenied, send(deletion, secretHeader, "fourth-release"))
+	assert.Equal(t, codes.PermissionDenied, send(deletion, secretHeader, "later-release", "vaselka-protocol-version", "3"))
+	assert.Equal(t, codes.OK, register("fifth-release", 2))
+	assert.Equal(t, codes.OK, send(deletion, secretHeader, "fifth-release"))
 }

@@ -31,6 +31,7 @@ type Authorizer struct {
 	// These apply to the requests to an embedded etcd member.
 	listRunning  metadata.RunningNodes
 	writeLimiter writeLimiter
+	releaseGuard metadata.ReleaseGuard
 	denials      prometheus.Counter
 }
 

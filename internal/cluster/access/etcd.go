@@ -55,6 +55,9 @@ func (a *Authorizer) authorizeEtcdRequest(ctx context.Context, request any, stor
 		if identity.Role != control {
 			err = a.authorizeIdentity(ctx, identity, request, store)
 		}
+		if err == nil {
+			err = a.releaseGuard.AuthorizeWrite(ctx, identity.Role, request, store)
+		}
 		if errors.Is(err, metadata.ErrUnavailable) {
 			storeError, err = status.Error(codes.Unavailable, err.Error()), nil
 		}

@@ -97,6 +97,7 @@ type Channels struct {
 	*Table[Channel]
 	// tombstones has a key for each name that has been deleted lately.
 	tombstones *Table[struct{}]
+	deleted    *Table[DeletedChannel]
 	catalog    Catalog
 	// readLimiter bounds the etcd reads that encoders with wrong keys can cause.
 	readLimiter *rate.Limiter
@@ -107,7 +108,7 @@ type Channels struct {
 func NewChannels(client *Client) *Channels {
 	return &Channels{
 		Table: NewTable[Channel](client, "channels"), tombstones: NewTable[struct{}](client, "deleted-channels"),
-		catalog: NewCatalog(client), readLimiter: rate.NewLimiter(50, 500),
+		deleted: NewTable[DeletedChannel](client, "last-channel-states"), catalog: NewCatalog(client), readLimiter: rate.NewLimiter(50, 500),
 	}
 }
 
@@ -126,12 +127,15 @@ func (c *Channels) CreateWithUsedID(ctx context.Context, name string, channel Ch
 	return c.createChannel(ctx, name, channel, checkID)
 }
 
+// formatIDTombstoneKey returns the tombstone that each creation with an ID that is not new rewrites. No channel has this name.
+func formatIDTombstoneKey(id uint64) string { return "id=" + formatChannelID(id) }
+
 // buildIDClauses returns the clauses that let at most one of the transactions succeed that have called checkID concurrently.
 func (c *Channels) buildIDClauses(ctx context.Context, id uint64, checkID func() error) ([]Clause, error) {
 	if checkID == nil {
 		return nil, nil
 	}
-	key := fmt.Sprint("id=", id) // No channel has this name.
+	key := formatIDTombstoneKey(id)
 	tombstone, err := c.tombstones.Get(ctx, key)
 	if err == nil {
 		err = checkID()
@@ -192,7 +196,15 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 			return isFound, err
 		}
 		createRevision = response.Kvs[0].CreateRevision
-		if isAbsent, err := c.CompareAndDelete(ctx, name, response.Kvs[0].ModRevision, tombstone, c.catalog.BuildDeletion(name)); isAbsent || err != nil {
+		entry, err := c.decodeEntry(response.Kvs[0])
+		if err != nil {
+			return true, err
+		}
+		lastState, err := c.deleted.BuildPut(formatChannelID(entry.Value.ID), DeletedChannel{entry.Value, time.Now().UTC()})
+		if err != nil {
+			return true, err
+		}
+		if isAbsent, err := c.CompareAndDelete(ctx, name, entry.Revision, tombstone, lastState, c.catalog.BuildDeletion(name)); isAbsent || err != nil {
 			return true, err
 		}
 	}

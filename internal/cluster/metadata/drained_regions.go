@@ -26,3 +26,15 @@ func (r DrainedRegions) UpdateNames(ctx context.Context, modify func([]string) (
 	_, err := r.Update(ctx, drainedRegionsKey, func(entry Entry[[]string]) ([]string, error) { return modify(slices.Clone(entry.Value)) })
 	return err
 }
+
+// ReadNames reads the names from etcd.
+func (r DrainedRegions) ReadNames(ctx context.Context) ([]string, error) {
+	entry, err := r.Get(ctx, drainedRegionsKey)
+	return entry.Value, err
+}
+
+// RestoreNames stores names unless an operator has ever drained a region of this cluster, and returns the names that are stored.
+func (r DrainedRegions) RestoreNames(ctx context.Context, names []string) ([]string, error) {
+	entry, _, err := r.CompareAndSwap(ctx, drainedRegionsKey, 0, names)
+	return entry.Value, err
+}

@@ -21,7 +21,7 @@ const (
 type processSecret string
 
 func (s processSecret) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return map[string]string{secretHeader: string(s)}, nil
+	return map[string]string{secretHeader: string(s), protocolVersionHeader: protocolVersionText}, nil
 }
 
 func (processSecret) RequireTransportSecurity() bool { return true }

@@ -1,92 +1,192 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	// restoreBatchSize leaves room within maxOperationCount for two comparisons for each channel, and one for the floor.
-	restoreBatchSize = 50
+	// restoreBatchSize leaves room within maxOperationCount for three comparisons for each channel, and one for the floor.
+	restoreBatchSize = 40
+	// maxRestoreBatchBytes leaves room for one more channel within etcd's limit of 1.5 MiB on a request.
+	maxRestoreBatchBytes = 1 << 20
 	// restoreConcurrency lets etcd commit several batches with one fsync.
 	restoreConcurrency = 16
 )
 
-// Restore creates those of channels whose names do not exist, and returns the other names in order. A channel that
-// exists costs no request, so a repeated call continues where a failed one stopped.
-func (c *Channels) Restore(ctx context.Context, channels map[string]Channel) (existingNames []string, err error) {
-	floor, err := c.tombstones.ReadFloor(ctx)
-	if err != nil {
-		return nil, err
-	}
-	tombstoneRevisions, err := c.tombstones.readRevisions(ctx)
-	if err != nil {
-		return nil, err
-	}
-	channelRevisions, err := c.readRevisions(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var missing []restoredChannel
-	for _, name := range slices.Sorted(maps.Keys(channels)) {
-		if channelRevisions[name] != 0 {
-			existingNames = append(existingNames, name)
-		} else {
-			missing = append(missing, restoredChannel{name: name, channel: channels[name], tombstoneRevision: tombstoneRevisions[name]})
+// ChannelBackup is the input of Restore.
+type ChannelBackup struct {
+	Channels map[string]Channel
+	// CreatedAt is zero if it is not known.
+	CreatedAt time.Time
+	// IsOfThisHistory reports that this etcd had the channels, so each that it lacks has been deleted since.
+	IsOfThisHistory bool
+	// EnforcesTokens sets that field of each restored channel.
+	EnforcesTokens bool
+}
+
+// RestoreOutcome names, in order, the channels that Restore has not simply created.
+type RestoreOutcome struct {
+	ExistingNames []string
+	// RenamedNames were not created, because a channel of another name has their ID.
+	RenamedNames []string
+	// SuspendedNames were created suspended, which they are not in the backup.
+	SuspendedNames []string
+}
+
+// Restore creates those of backup's channels whose names and IDs do not exist. One that has been deleted returns as it was then,
+// or suspended if that is no longer known. A channel that exists costs no request, so a repeated call continues where a failed one stopped.
+func (c *Channels) Restore(ctx context.Context, backup ChannelBackup) (outcome RestoreOutcome, _ error) {
+	for createdNames := map[string]bool{}; ; {
+		state, err := c.readRestoreState(ctx)
+		if err != nil {
+			return RestoreOutcome{}, err
+		}
+		var missing []*restoredChannel
+		missing, outcome.ExistingNames, outcome.RenamedNames = state.selectMissing(backup)
+		outcome.ExistingNames = slices.DeleteFunc(outcome.ExistingNames, func(name string) bool { return createdNames[name] })
+		missing = slices.DeleteFunc(missing, func(item *restoredChannel) bool { return createdNames[item.name] })
+		if err := c.createBatches(ctx, missing, state); err != nil {
+			return RestoreOutcome{}, err
+		}
+		for _, item := range missing {
+			createdNames[item.name] = item.isCreated
+			if item.isCreated && item.channel.Settings.IsSuspended && !backup.Channels[item.name].Settings.IsSuspended {
+				outcome.SuspendedNames = append(outcome.SuspendedNames, item.name)
+			}
+		}
+		if !slices.ContainsFunc(missing, func(item *restoredChannel) bool { return !item.isCreated }) {
+			slices.Sort(outcome.SuspendedNames)
+			return outcome, c.client.replaceEmptySuffix(ctx, restoredHistorySuffix)
 		}
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(restoreConcurrency)
-	for batch := range slices.Chunk(missing, restoreBatchSize) {
-		group.Go(func() error { return c.createBatch(groupContext, batch, floor.Revision) })
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	for _, item := range missing {
-		if !item.isCreated {
-			existingNames = append(existingNames, item.name)
-		}
-	}
-	slices.Sort(existingNames)
-	return existingNames, c.client.replaceEmptySuffix(ctx, restoredHistorySuffix)
 }
 
 type restoredChannel struct {
-	name              string
-	channel           Channel
-	tombstoneRevision int64
-	isCreated         bool
+	name      string
+	channel   Channel
+	isCreated bool
 }
 
-// createBatch creates all channels in one transaction, on the conditions of Create, or after a conflict one by one.
-func (c *Channels) createBatch(ctx context.Context, batch []restoredChannel, floorRevision int64) error {
+// restoreState is what a restore has read of etcd.
+type restoreState struct {
+	floorRevision      int64
+	tombstoneRevisions map[string]int64
+	channels           []Entry[Channel]
+	deleted            map[uint64]DeletedChannel
+	// lastForgottenTime is that of the last deletion that deleted lacks.
+	lastForgottenTime time.Time
+	revokedViewers    []RevokedViewer
+}
+
+// readRestoreState reads the tombstones first, so that a creation or deletion which a later read misses fails a batch's conditions.
+func (c *Channels) readRestoreState(ctx context.Context) (state restoreState, err error) {
+	floor, err := c.tombstones.ReadFloor(ctx)
+	if state.floorRevision = floor.Revision; err != nil {
+		return state, err
+	}
+	if state.tombstoneRevisions, err = c.tombstones.readRevisions(ctx); err != nil {
+		return state, err
+	}
+	if state.channels, err = c.List(ctx); err != nil {
+		return state, err
+	}
+	if state.deleted, err = c.ListDeleted(ctx); err != nil {
+		return state, err
+	}
+	if state.revokedViewers, err = c.ListRevokedViewers(ctx, 0); err != nil {
+		return state, err
+	}
+	forgotten, err := c.deleted.ReadFloor(ctx)
+	state.lastForgottenTime = forgotten.Value.DeletedAt
+	return state, err
+}
+
+// selectMissing returns the channels to create, and the names of the others in order.
+func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredChannel, existingNames, renamedNames []string) {
+	isNameUsed, isIDUsed, hasRevokedViewers := map[string]bool{}, map[uint64]bool{}, map[uint64]bool{}
+	for _, entry := range s.channels {
+		isNameUsed[entry.Key], isIDUsed[entry.Value.ID] = true, true
+	}
+	for _, viewer := range s.revokedViewers {
+		hasRevokedViewers[viewer.ChannelID] = true
+	}
+	mayHaveBeenDeleted := backup.IsOfThisHistory || !s.lastForgottenTime.IsZero() && !s.lastForgottenTime.Before(backup.CreatedAt)
+	// If the backup itself has an ID twice, the later channel is the renamed one, and keeps it.
+	for _, name := range slices.SortedFunc(maps.Keys(backup.Channels), func(a, b string) int {
+		return cmp.Or(backup.Channels[b].CreatedAt.Compare(backup.Channels[a].CreatedAt), cmp.Compare(a, b))
+	}) {
+		channel := backup.Channels[name]
+		if isNameUsed[name] {
+			existingNames = append(existingNames, name)
+			continue
+		}
+		if isIDUsed[channel.ID] {
+			renamedNames = append(renamedNames, name)
+			continue
+		}
+		isIDUsed[channel.ID] = true
+		if deleted, isDeleted := s.deleted[channel.ID]; deleted.HasState() {
+			channel = deleted.Channel
+		} else if isDeleted || mayHaveBeenDeleted {
+			channel.Settings.IsSuspended = true
+		}
+		if hasRevokedViewers[channel.ID] {
+			channel.RevocationID = GenerateRevocationID()
+		}
+		channel.EnforcesTokens = channel.EnforcesTokens || backup.EnforcesTokens
+		missing = append(missing, &restoredChannel{name: name, channel: channel})
+	}
+	slices.Sort(existingNames)
+	slices.Sort(renamedNames)
+	return missing, existingNames, renamedNames
+}
+
+// createBatches sets isCreated of the channels whose batch had no conflict.
+func (c *Channels) createBatches(ctx context.Context, channels []*restoredChannel, state restoreState) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(restoreConcurrency)
+	for len(channels) > 0 && ctx.Err() == nil {
+		count := 0
+		for byteCount := 0; count < min(len(channels), restoreBatchSize) && byteCount < maxRestoreBatchBytes; count++ {
+			data, _ := json.Marshal(channels[count].channel) // createBatch reports the error.
+			byteCount += len(data)
+		}
+		batch := channels[:count]
+		channels = channels[count:]
+		group.Go(func() error { return c.createBatch(ctx, batch, state) })
+	}
+	cancelErr := ctx.Err()
+	return cmp.Or(group.Wait(), cancelErr)
+}
+
+// createBatch creates all channels in one transaction, on the conditions of CreateWithUsedID, or none.
+func (c *Channels) createBatch(ctx context.Context, batch []*restoredChannel, state restoreState) error {
 	floors, floorKey := c.tombstones.floors()
-	clauses := []Clause{floors.BuildCondition(floorKey, floorRevision)}
+	clauses := []Clause{floors.BuildCondition(floorKey, state.floorRevision)}
 	for index, item := range batch {
-		catalogWrite, err := c.catalog.BuildPut(item.name, item.channel.buildCatalogEntry())
-		if err != nil {
-			return err
-		}
-		clauses = append(clauses, catalogWrite, c.tombstones.BuildCondition(item.name, item.tombstoneRevision))
-		if index == 0 {
-			continue // CompareAndSwap adds the first channel.
-		}
+		idKey := formatIDTombstoneKey(item.channel.ID)
+		catalogWrite, catalogErr := c.catalog.BuildPut(item.name, item.channel.buildCatalogEntry())
+		idWrite, idErr := c.tombstones.BuildPut(idKey, struct{}{})
 		write, err := c.BuildPut(item.name, item.channel)
-		if err != nil {
+		if err := cmp.Or(catalogErr, idErr, err); err != nil {
 			return err
 		}
-		clauses = append(clauses, write, c.BuildCondition(item.name, 0))
+		clauses = append(clauses, catalogWrite, idWrite,
+			c.tombstones.BuildCondition(item.name, state.tombstoneRevisions[item.name]), c.tombstones.BuildCondition(idKey, state.tombstoneRevisions[idKey]))
+		if index > 0 { // CompareAndSwap adds the first channel.
+			clauses = append(clauses, write, c.BuildCondition(item.name, 0))
+		}
 	}
 	_, isSwapped, err := c.CompareAndSwap(ctx, batch[0].name, 0, batch[0].channel, clauses...)
-	for index := 0; err == nil && index < len(batch); index++ {
-		item := &batch[index]
-		if item.isCreated = isSwapped; !isSwapped {
-			item.isCreated, err = c.createChannel(ctx, item.name, item.channel, nil)
-		}
+	for _, item := range batch {
+		item.isCreated = isSwapped
 	}
 	return err
 }

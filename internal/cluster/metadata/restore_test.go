@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,14 +41,14 @@ func TestRepeatedRestoreMakesProgress(t *testing.T) {
 		for range 3 {
 			ctx, cancel := context.WithCancel(t.Context())
 			permitted.Store(&cancel)
-			_, err := metadata.NewChannels(client).Restore(ctx, backup)
+			_, err := metadata.NewChannels(client).Restore(ctx, metadata.ChannelBackup{Channels: backup})
 			require.ErrorIs(t, err, metadata.ErrUnavailable)
 			_, err = other.Authenticate(t.Context(), "absent", "key")
 			require.ErrorContains(t, err, "waits for its first channel or for a restore")
 		}
-		existingNames, err := other.Restore(t.Context(), backup)
+		outcome, err := other.Restore(t.Context(), metadata.ChannelBackup{Channels: backup})
 		require.NoError(t, err)
-		assert.Len(t, existingNames, len(backup))
+		assert.Len(t, outcome.ExistingNames, len(backup))
 		_, err = other.Authenticate(t.Context(), "absent", "key")
 		assert.NotErrorIs(t, err, metadata.ErrUnknownChannel, "hosts have had no time to return")
 		require.Eventually(t, func() bool {
@@ -72,11 +74,60 @@ func TestListAtRevisionOmitsLaterWrites(t *testing.T) {
 func TestClientThatStartsAfterARestoreWaitsForRegistrations(t *testing.T) {
 	memnet.RunTest(t, func(t *testing.T) {
 		etcd := metadatatest.StartEtcdInMemory(t)
-		_, err := metadata.NewChannels(etcd.NewClient(t)).Restore(t.Context(), nil)
+		_, err := metadata.NewChannels(etcd.NewClient(t)).Restore(t.Context(), metadata.ChannelBackup{})
 		require.NoError(t, err)
 		restoredAt, channels := time.Now(), metadata.NewChannels(etcd.NewClient(t))
 		metadatatest.RunInBackground(t, channels.Run)
 		require.NoError(t, channels.WaitUntilSettled(t.Context()))
 		assert.GreaterOrEqual(t, time.Since(restoredAt), 3*time.Second)
+	})
+}
+
+func TestConcurrentRestoresGiveAnIDToOneChannel(t *testing.T) {
+	memnet.RunTest(t, func(t *testing.T) {
+		etcd := metadatatest.StartEtcdInMemory(t)
+		client, other := etcd.NewClient(t), metadata.NewChannels(etcd.NewClient(t))
+		require.NoError(t, other.MarkPopulated(t.Context()))
+		var once sync.Once
+		client.SetTransactionHook(func(ctx context.Context, send sendFunc) (*etcdserverpb.TxnResponse, error) {
+			once.Do(func() {
+				_, err := other.Restore(ctx, metadata.ChannelBackup{Channels: map[string]metadata.Channel{"members": {ID: 7}}})
+				assert.NoError(t, err)
+			})
+			return send(ctx)
+		})
+		outcome, err := metadata.NewChannels(client).Restore(t.Context(), metadata.ChannelBackup{Channels: map[string]metadata.Channel{"trial": {ID: 7}, "other": {ID: 8}}})
+		require.NoError(t, err)
+		assert.Equal(t, metadata.RestoreOutcome{RenamedNames: []string{"trial"}}, outcome)
+		entries, err := other.List(t.Context())
+		require.NoError(t, err)
+		assert.Len(t, entries, 2)
+	})
+}
+
+func TestChannelWhoseDeletionIsForgottenReturnsSuspended(t *testing.T) {
+	memnet.RunTest(t, func(t *testing.T) {
+		client := metadatatest.StartEtcdInMemory(t).NewClient(t)
+		channels, now := metadata.NewChannels(client), time.Now()
+		require.NoError(t, metadata.NewTable[metadata.DeletedChannel](client, "last-channel-states").RaiseFloor(t.Context(), func(metadata.DeletedChannel) metadata.DeletedChannel {
+			return metadata.DeletedChannel{DeletedAt: now}
+		}))
+		for index, test := range []struct {
+			backup      metadata.ChannelBackup
+			isSuspended bool
+		}{
+			{metadata.ChannelBackup{CreatedAt: now.Add(-time.Hour)}, true},
+			{metadata.ChannelBackup{CreatedAt: now.Add(time.Hour), IsOfThisHistory: true}, true},
+			{metadata.ChannelBackup{CreatedAt: now.Add(time.Hour)}, false},
+		} {
+			name := fmt.Sprint("shop-", index)
+			test.backup.Channels = map[string]metadata.Channel{name: {ID: uint64(index + 1)}}
+			outcome, err := channels.Restore(t.Context(), test.backup)
+			require.NoError(t, err)
+			entry, err := channels.Get(t.Context(), name)
+			require.NoError(t, err)
+			assert.Equal(t, test.isSuspended, entry.Value.Settings.IsSuspended, name)
+			assert.Equal(t, test.isSuspended, slices.Contains(outcome.SuspendedNames, name), name)
+		}
 	})
 }

@@ -127,9 +127,21 @@ func (c *Channels) ListRevokedViewers(ctx context.Context, channelID uint64) ([]
 	return viewers, err
 }
 
-// RestoreRevokedViewers writes the revocations of channels that Restore is about to create.
+// RestoreRevokedViewers writes the revocations of channels that Restore is about to create. It shortens none.
 func (c *Channels) RestoreRevokedViewers(ctx context.Context, viewers []RevokedViewer) error {
 	table := c.selectRevokedViewers(0)
+	entries, err := table.List(ctx)
+	if err != nil {
+		return err
+	}
+	expiries := make(map[string]time.Time, len(entries))
+	for _, entry := range entries {
+		expiries[entry.Key] = entry.Value.ExpiresAt
+	}
+	viewers = slices.DeleteFunc(slices.Clone(viewers), func(viewer RevokedViewer) bool {
+		expiry, isRevoked := expiries[formatViewerKey(viewer.ChannelID, viewer.ViewerID)]
+		return isRevoked && !viewer.ExpiresAt.After(expiry)
+	})
 	for batch := range slices.Chunk(viewers, RevocationBatchSize) {
 		var writes []Clause
 		for _, viewer := range batch[1:] {

@@ -207,6 +207,9 @@ type Backup struct {
 	OmittedOutputs      []OmittedOutput          `json:"omitted_outputs,omitempty"`
 	// PathwayWeights has those that an operator has set.
 	PathwayWeights metadata.PathwayWeights `json:"pathway_weights,omitempty"`
+	DrainedRegions []string                `json:"drained_regions,omitempty"`
+	// SuspendedDeletedIDs has the IDs of the channels that were suspended when they were deleted.
+	SuspendedDeletedIDs []string `json:"suspended_deleted_ids,omitempty"`
 	// HistoryID identifies the etcd cluster. A recovery changes it.
 	HistoryID string `json:"history_id,omitempty"`
 	// NodeRoles has, by name, the control nodes, for which revocations of admin tokens wait. After a recovery they are down until they register.
@@ -218,6 +221,12 @@ type RestoreResult struct {
 	RestoredCount int `json:"restored_count"`
 	// ExistingNames lists the channels that were left unchanged because they exist.
 	ExistingNames []string `json:"existing_names"`
+	// RenamedNames lists the channels that were not restored because a channel of another name has their ID.
+	RenamedNames []string `json:"renamed_names,omitempty"`
+	// SuspendedNames lists the restored channels that were, or may have been, suspended after the backup, and so are suspended.
+	SuspendedNames []string `json:"suspended_names,omitempty"`
+	// DrainedRegions lists the regions that a recovery has left drained.
+	DrainedRegions []string `json:"drained_regions,omitempty"`
 	// MissingOutputs lists those of Backup.OmittedOutputs that their channels lack.
 	MissingOutputs []OmittedOutput `json:"missing_outputs,omitempty"`
 }

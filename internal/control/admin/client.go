@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -145,6 +146,16 @@ func (c *Client) DefragmentEtcd(ctx context.Context) error {
 // Backup returns all channels with their hashed keys.
 func (c *Client) Backup(ctx context.Context) (Backup, error) {
 	return callAPI[Backup](ctx, c, http.MethodGet, "/v1/backup", nil)
+}
+
+// BackupJSON is Backup without decoding, which would drop the fields of a later release.
+func (c *Client) BackupJSON(ctx context.Context) (json.RawMessage, error) {
+	return callAPI[json.RawMessage](ctx, c, http.MethodGet, "/v1/backup", nil)
+}
+
+// RestoreBackupJSON is RestoreBackup for a result of BackupJSON.
+func (c *Client) RestoreBackupJSON(ctx context.Context, backup json.RawMessage) (RestoreResult, error) {
+	return callAPI[RestoreResult](ctx, c, http.MethodPost, "/v1/restore", backup)
 }
 
 // RestoreBackup creates the channels of backup that do not exist.

@@ -129,6 +129,7 @@ func (c *Client) sendRequest(ctx context.Context, method, target string, body []
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("User-Agent", "vaselka")
 	response, err := c.HTTPClient.Do(request)
 	if err != nil {
 		return err

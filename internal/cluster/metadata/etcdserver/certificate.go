@@ -4,26 +4,15 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
-	"sync"
-	"time"
-
-	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"vaselka/internal/cluster/pki"
-	"vaselka/internal/cluster/topology"
 	"vaselka/internal/transport/durablefile"
-	"vaselka/internal/transport/wait"
 )
-
-// revocationCheckInterval bounds the time for which a member exchanges Raft messages with a revoked one.
-const revocationCheckInterval = 100 * time.Millisecond
 
 // copyCertificate gives etcd, which reads fixed paths for each connection that it opens, a copy of the loaded credentials. The
 // operator's files may be half replaced. One file has the certificate and the key, so that they change together.
@@ -82,37 +71,4 @@ func (m *Member) dialPeer(ctx context.Context, dial func(ctx context.Context, ne
 	}
 	m.peerCertificates.Store(address, conn.ConnectionState().PeerCertificates[0])
 	return conn, nil
-}
-
-// isolateRevokedMembers runs until ctx ends. etcd opens Raft connections of its own, and has no hook for their certificates. Once any
-// control node's certificate is revoked, the member therefore exchanges messages only with those whose addresses have last presented another.
-func (m *Member) isolateRevokedMembers(ctx context.Context, running *runningMember) {
-	isCut, isProbing := map[types.ID]bool{}, new(sync.Map)
-	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, revocationCheckInterval) {
-		if !slices.ContainsFunc(m.config.Credentials.ListRevocations(), func(revocation pki.Revocation) bool { return revocation.Role == topology.RoleControl }) {
-			continue
-		}
-		for _, member := range running.Cluster().Members() {
-			if member.ID == running.MemberID() || len(member.PeerURLs) == 0 {
-				continue
-			}
-			address := strings.TrimPrefix(member.PeerURLs[0], raftScheme)
-			certificate, isKnown := m.peerCertificates.Load(address)
-			if isKnown && m.config.Credentials.CheckRevocation(certificate.(*x509.Certificate)) == nil {
-				if isCut[member.ID] {
-					running.MendPeer(member.ID)
-				}
-				delete(isCut, member.ID)
-				continue
-			}
-			running.CutPeer(member.ID)
-			isCut[member.ID] = true
-			if _, isBusy := isProbing.LoadOrStore(address, nil); !isBusy {
-				go func() {
-					defer isProbing.Delete(address)
-					m.queryPeer(ctx, address, false)
-				}()
-			}
-		}
-	}
 }

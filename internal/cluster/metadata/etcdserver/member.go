@@ -45,7 +45,9 @@ type Member struct {
 
 	// peerCertificates maps a Raft address to the *x509.Certificate that it has last presented.
 	peerCertificates sync.Map
-	linkMutex        sync.Mutex
+	// peerCompatibility maps a Raft address to whether its last answer shows that it has statusPath, which earlier releases lack.
+	peerCompatibility sync.Map
+	linkMutex         sync.Mutex
 
 	// running is nil until etcd has started, and stoppedStatus until the data has been read.
 	running       atomic.Pointer[runningMember]
@@ -180,7 +182,7 @@ func (m *Member) superviseServer(ctx context.Context, server *embed.Etcd, onJoin
 		return m.dialPeer(ctx, new(net.Dialer).DialContext, address)
 	}
 	go leaderMonitor{server.Server, dialPeer, &running.heartbeats}.run(ctx)
-	go m.isolateRevokedMembers(ctx, running)
+	go m.isolateMembers(ctx, running)
 	failure := make(chan error, 1)
 	// etcd closes its store only after the goroutines of GoAttach have returned.
 	running.GoAttach(func() { failure <- m.monitorCluster(ctx, running) })

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -134,6 +135,9 @@ func (m *Member) fetchFromPeer(ctx context.Context, address, path string, readBo
 		return err
 	}
 	defer response.Body.Close()
+	if strings.HasPrefix(path, statusPath) {
+		m.peerCompatibility.Store(address, response.StatusCode != http.StatusNotFound)
+	}
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s answered %s for %s, expected a control node of this release", address, response.Status, path)
 	}

@@ -1,0 +1,63 @@
+package metadata
+
+import (
+	"context"
+	"strconv"
+	"time"
+)
+
+const (
+	// deletedChannelRetention bounds the space that deleted channels take in etcd. A suspended one is kept without a limit.
+	deletedChannelRetention       = 7 * 24 * time.Hour
+	deletedChannelReclaimInterval = time.Hour
+)
+
+// DeletedChannel is what a channel was at its deletion, which is newer than any backup that has it. Its key is the channel's ID.
+type DeletedChannel struct {
+	Channel Channel `json:"channel"`
+	// DeletedAt is zero if only the ID and the suspension are known, from a backup.
+	DeletedAt time.Time `json:"deleted_at,omitzero"`
+}
+
+// HasState reports whether Channel is complete.
+func (d DeletedChannel) HasState() bool { return !d.DeletedAt.IsZero() }
+
+func formatChannelID(id uint64) string { return strconv.FormatUint(id, 10) }
+
+// GetDeleted returns the last deletion of a channel with the ID, or the zero value. The ID may be in use again.
+func (c *Channels) GetDeleted(ctx context.Context, id uint64) (DeletedChannel, error) {
+	entry, err := c.deleted.Get(ctx, formatChannelID(id))
+	return entry.Value, err
+}
+
+// ListDeleted is GetDeleted for all IDs.
+func (c *Channels) ListDeleted(ctx context.Context) (map[uint64]DeletedChannel, error) {
+	entries, err := c.deleted.List(ctx)
+	deleted := make(map[uint64]DeletedChannel, len(entries))
+	for _, entry := range entries {
+		deleted[entry.Value.Channel.ID] = entry.Value
+	}
+	return deleted, err
+}
+
+// RestoreSuspendedIDs records that the channels with ids were suspended at their deletion, unless etcd knows of a deletion.
+func (c *Channels) RestoreSuspendedIDs(ctx context.Context, ids []uint64) (err error) {
+	for index := 0; err == nil && index < len(ids); index++ {
+		channel := Channel{ID: ids[index], Settings: ChannelSettings{IsSuspended: true}}
+		_, _, err = c.deleted.CompareAndSwap(ctx, formatChannelID(channel.ID), 0, DeletedChannel{Channel: channel})
+	}
+	return err
+}
+
+// ReclaimDeleted removes the deleted channels that have outlasted their retention, until ctx ends. The floor keeps the time of the last.
+func (c *Channels) ReclaimDeleted(ctx context.Context) {
+	isUnused := func(deleted DeletedChannel) bool {
+		return !deleted.Channel.Settings.IsSuspended && time.Since(deleted.DeletedAt) > deletedChannelRetention
+	}
+	c.deleted.RunReclaimer(ctx, deletedChannelReclaimInterval, isUnused, func(floor, deleted DeletedChannel) DeletedChannel {
+		if deleted.DeletedAt.After(floor.DeletedAt) {
+			floor.DeletedAt = deleted.DeletedAt
+		}
+		return floor
+	})
+}

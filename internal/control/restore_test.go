@@ -1,0 +1,167 @@
+package control
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/transport/memnet"
+)
+
+func (f *fixture) readChannel(t *testing.T, name string) metadata.Channel {
+	entry, err := f.Channels.Get(t.Context(), name)
+	require.NoError(t, err)
+	return entry.Value
+}
+
+func (f *fixture) suspendAndDelete(t *testing.T, name string) {
+	_, err := f.Channels.Update(t.Context(), name, func(entry channelEntry) (metadata.Channel, error) {
+		entry.Value.Settings.IsSuspended = true
+		return entry.Value, nil
+	})
+	require.NoError(t, err)
+	require.NoError(t, f.client.DeleteChannel(t.Context(), name))
+}
+
+func TestRestoreOfADeletedChannelLiftsNoRestriction(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f, ctx := newFixture(t), t.Context()
+		leaked, err := f.client.ProvisionChannel(ctx, "shop", "")
+		require.NoError(t, err)
+		backup, err := f.client.Backup(ctx)
+		require.NoError(t, err)
+		rotated, err := f.client.ProvisionChannel(ctx, "shop", "")
+		require.NoError(t, err)
+		require.NoError(t, f.Channels.RevokeViewers(ctx, "shop", leaked.ChannelID, []string{"viewer-7"}, time.Now().Add(time.Hour)))
+		f.suspendAndDelete(t, "shop")
+
+		result, err := f.client.RestoreBackup(ctx, backup)
+		require.NoError(t, err)
+		assert.Equal(t, []string{"shop"}, result.SuspendedNames)
+		channel := f.readChannel(t, "shop")
+		assert.True(t, channel.Settings.IsSuspended)
+		assert.False(t, channel.AcceptsStreamKey(leaked.StreamKey))
+		assert.True(t, channel.AcceptsStreamKey(rotated.StreamKey))
+		assert.NotZero(t, channel.RevocationID, "edges look up no revocation without it")
+	})
+}
+
+func TestOlderBackupLiftsNoRestrictionOfANewerOne(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		original, recovered, ctx := newFixture(t), newFixture(t), t.Context()
+		key, err := original.client.ProvisionChannel(ctx, "shop", "")
+		require.NoError(t, err)
+		older, err := original.client.Backup(ctx)
+		require.NoError(t, err)
+		require.NoError(t, original.Channels.RevokeViewers(ctx, "shop", key.ChannelID, []string{"viewer-7"}, time.Now().Add(time.Hour)))
+		original.suspendAndDelete(t, "shop")
+		newer, err := original.client.Backup(ctx)
+		require.NoError(t, err)
+		for _, backup := range []admin.Backup{newer, older} {
+			_, err := recovered.client.RestoreBackup(ctx, backup)
+			require.NoError(t, err)
+		}
+		channel := recovered.readChannel(t, "shop")
+		assert.True(t, channel.Settings.IsSuspended)
+		assert.NotZero(t, channel.RevocationID)
+	})
+}
+
+func TestRestoreSkipsAChannelWhoseIDIsInUse(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f, ctx := newFixture(t), t.Context()
+		_, err := f.Channels.Create(ctx, "members", metadata.Channel{ID: 7})
+		require.NoError(t, err)
+		result, err := f.client.RestoreBackup(ctx, admin.Backup{Version: backupVersion, Channels: map[string]metadata.Channel{
+			"trial": {ID: 7}, "old-name": {ID: 8}, "new-name": {ID: 8, CreatedAt: time.Now()},
+		}})
+		require.NoError(t, err)
+		assert.Equal(t, admin.RestoreResult{RestoredCount: 1, ExistingNames: []string{}, RenamedNames: []string{"old-name", "trial"}}, result)
+		assert.Zero(t, f.readChannel(t, "trial").ID)
+	})
+}
+
+func TestOnlyARecoveryRestoresWeightsAndDrains(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		original, recovered, ctx := newFixture(t), newFixture(t), t.Context()
+		setSettings := func(f *fixture, weights metadata.PathwayWeights, drained []string) {
+			_, err := f.Pathways.Update(ctx, "weights", func(metadata.Entry[metadata.PathwayWeights]) (metadata.PathwayWeights, error) { return weights, nil })
+			require.NoError(t, err)
+			require.NoError(t, f.DrainedRegions.UpdateNames(ctx, func([]string) ([]string, error) { return drained, nil }))
+		}
+		_, err := original.client.ProvisionChannel(ctx, "shop", "")
+		require.NoError(t, err)
+		setSettings(original, metadata.PathwayWeights{"alpha": 0}, []string{"eu"})
+		backup, err := original.client.Backup(ctx)
+		require.NoError(t, err)
+		restoreAndRead := func(f *fixture) admin.Backup {
+			_, err := f.client.RestoreBackup(ctx, backup)
+			require.NoError(t, err)
+			present, err := f.client.Backup(ctx)
+			require.NoError(t, err)
+			return present
+		}
+		present := restoreAndRead(recovered)
+		assert.Equal(t, metadata.PathwayWeights{"alpha": 0}, present.PathwayWeights)
+		assert.Equal(t, []string{"eu"}, present.DrainedRegions)
+		for _, f := range []*fixture{original, recovered} {
+			setSettings(f, nil, nil)
+			require.NoError(t, f.client.DeleteChannel(ctx, "shop"))
+			present = restoreAndRead(f)
+			assert.Empty(t, present.PathwayWeights)
+			assert.Empty(t, present.DrainedRegions)
+		}
+	})
+}
+
+func TestRestoreAcceptsAnySizeOfBackupAndChannel(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f, labels := newFixture(t), metadata.Labels{}
+		for index := range 32 {
+			labels[fmt.Sprint("label-", index)] = strings.Repeat("&", 256) // JSON expands it sixfold.
+		}
+		backup := admin.Backup{Version: backupVersion, Channels: map[string]metadata.Channel{}}
+		for index := range 50 {
+			backup.Channels[fmt.Sprint("shop-", index)] = metadata.Channel{ID: uint64(index + 1), Settings: metadata.ChannelSettings{Labels: labels}}
+		}
+		result, err := f.client.RestoreBackup(t.Context(), backup)
+		require.NoError(t, err)
+		assert.Equal(t, 50, result.RestoredCount)
+		response := f.sendRequest("POST /v1/restore", "Bearer "+testToken, `{"version": 3`+strings.Repeat(" ", 65<<20)+"}")
+		assert.Equal(t, http.StatusOK, response.Code, response.Body)
+	})
+}
+
+func TestBackupIsRefusedToCommandsThatDropFields(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		require.NoError(t, f.Channels.MarkPopulated(t.Context()))
+		for _, test := range []struct {
+			userAgent, contentType string
+			expectedStatus         int
+		}{
+			{"Go-http-client/1.1", "application/json", http.StatusBadRequest},
+			{"Go-http-client/1.1", "", http.StatusOK},
+			{"curl/8.0", "application/json", http.StatusOK},
+		} {
+			request, response := httptest.NewRequest(http.MethodGet, "/v1/backup", nil), httptest.NewRecorder()
+			request.Header = http.Header{"Authorization": {"Bearer " + testToken}, "User-Agent": {test.userAgent}, "Content-Type": {test.contentType}}
+			f.ServeHTTP(response, request)
+			assert.Equal(t, test.expectedStatus, response.Code, test)
+		}
+	})
+}

@@ -1,0 +1,24 @@
+# SECURITY-601: A restore lifted restrictions, and gave two channels one ID (O5, O6)
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** A deleted channel came back from a backup without its later suspension, with a rotated key, and served a revoked viewer.
+After a rename by `--archived-id`, the old, public name came back too, and served the private channel's recordings.
+
+**Cause.** A deletion forgot everything about a channel, so the backup was its newest state. The restore compared only names.
+
+**Fix.** A deletion stores the channel's last state under its ID, in the same transaction, and a restore creates that in place of the backup's.
+`--archived-id` keeps its suspension. The state is kept for 7 days, or without a limit if it is suspended, and backups list those IDs.
+A channel whose deletion is no longer known, as after one by the previous release, returns suspended, and the restore says so.
+A restored channel with revoked viewers gets a `RevocationID`, without which edges look none up, and a restore shortens no revocation.
+
+A restore skips a channel whose ID is in use, under the same tombstone as `--archived-id`, so concurrent requests cannot both take an ID.
+
+**Rejected.** Keeping every state for ever: with a channel per show, 20,000 a day of about 500 bytes would fill etcd's quota within a year (calculated).
+
+**Cost.** One key per deletion for 7 days, and a tombstone per restored channel for up to 2 minutes. A deletion followed by a restore no longer rolls a channel's settings back.
+
+**Remains.** A recovery into an empty cluster knows only what its backups have (K32).
+
+**Tests.** `TestRestoreOfADeletedChannelLiftsNoRestriction`, `TestOlderBackupLiftsNoRestrictionOfANewerOne`, `TestRestoreSkipsAChannelWhoseIDIsInUse`,
+`TestConcurrentRestoresGiveAnIDToOneChannel` and `TestChannelWhoseDeletionIsForgottenReturnsSuspended`.

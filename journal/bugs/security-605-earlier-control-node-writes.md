@@ -1,0 +1,20 @@
+# SECURITY-605: A control node of an earlier release was not refused (O3)
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** A machine that had missed the upgrade booted with 219071b, and deleted all viewer revocations, even after `node remove`. Its writes dropped a channel's suspension.
+
+**Cause.** Only the peer protocol had a version. etcd accepted any write with a control certificate, and any member in Raft.
+
+**Fix.** Both ways into etcd are closed.
+
+- Clients name their protocol version, and a member refuses the writes of another. e70ce452 names none, and must work during an upgrade. Its registration has the version, and its process secret
+  proves which registration is its own, so a client without a version may write once it has registered with the present one. Earlier nodes of any role can no longer register, and so are never healthy.
+- The old node's own member would accept its writes. Members exchange Raft messages only with addresses that have answered `/vaselka/status` with something other than 404.
+
+**Wrong guess.** Cutting every peer until its first answer looked safer. By reading etcd, a leader's heartbeat can pass the cut, and the member's first proposal is then dropped and repeated only after its request timeout.
+So a peer is cut once a probe has failed, and not during the first.
+
+**Cost.** A member that was down when another started joins it up to 0.2 s later.
+
+**Tests.** `TestOnlyProcessesOfThisProtocolVersionWriteToEtcd` and `TestControlNodeThatMissedTheUpgradeChangesNothing`. `TestUpgradeWithAStop` expected a stray edge to be healthy, and now expects the opposite.
