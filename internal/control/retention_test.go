@@ -27,8 +27,11 @@ func (f *fixture) restoreEarlierRetention(t *testing.T) (channelID uint64) {
 		_, err = f.client.UpdateSettings(ctx, "shop", admin.SettingsPatch{RetentionSeconds: &seconds})
 		require.NoError(t, err)
 	}
-	require.NoError(t, f.client.DeleteChannel(ctx, "shop"))
-	_, err = f.Channels.Restore(ctx, backup.Channels)
+	entry, err := f.Channels.Get(ctx, "shop")
+	require.NoError(t, err)
+	_, err = f.Channels.CompareAndDelete(ctx, "shop", entry.Revision) // Like a lost etcd, this leaves no last state.
+	require.NoError(t, err)
+	_, err = f.Channels.Restore(ctx, metadata.ChannelBackup{Channels: backup.Channels})
 	require.NoError(t, err)
 	return channelID
 }
