@@ -126,10 +126,18 @@ paths:
     patch:
       operationId: updateCue
       summary: Set attributes of a running cue from the next frame on
-      description: An empty value removes its attribute. 404 if the cue is not running; 409 if it has run for longer than `duration`; 429 as for a start.
+      description: >-
+        An empty value removes its attribute. 404 if the cue is not running, unless it already has these values. 409 if a later update has
+        set one of the attributes, `sequence` does not rise, the cue has run for longer than `duration`, or its text would exceed 2 KiB. 429 as for a start.
       requestBody:
         required: true
-        content: { application/json: { schema: { type: object, properties: { attributes: { $ref: "#/components/schemas/CueAttributes" } } } } }
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                attributes: { $ref: "#/components/schemas/CueAttributes" }
+                sequence: { type: integer, format: int64, minimum: 1, description: "Must exceed that of the cue's earlier updates. The request is then safe to repeat." }
       responses:
         "200": { description: The updated cue, content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
         "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }

@@ -69,6 +69,7 @@ type API struct {
 	isServing     atomic.Bool
 	revocations   revocationQueues
 	witnessRounds witnessRounds
+	stalls        stallHistory
 }
 
 // noBody is the type of a request or response without a body.

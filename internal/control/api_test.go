@@ -28,6 +28,7 @@ import (
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/memnet"
+	"vaselka/internal/transport/wire"
 )
 
 const testToken = "admin-token-for-tests"
@@ -37,6 +38,7 @@ var testLadder = media.Ladder{{Name: "240p"}}
 // fixture is an API on a real etcd. It stands in for the origins.
 type fixture struct {
 	*API
+	*origin.CueClient
 	etcd    *metadatatest.Etcd
 	client  *admin.Client
 	reports map[string]*status.Report
@@ -49,7 +51,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{etcd: metadatatest.StartEtcdInMemory(t), reports: map[string]*status.Report{}}
+	f := &fixture{CueClient: origin.NewCueClient(wire.Dialer{}), etcd: metadatatest.StartEtcdInMemory(t), reports: map[string]*status.Report{}}
 	etcd := f.etcd.NewClient(t)
 	f.API = NewAPI(Config{
 		AdminToken: testToken, ScopedTokens: NewScopedTokens(etcd), Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
@@ -17,6 +18,8 @@ import (
 
 // Writers sends idempotent commands to the origin that writes a channel. origin.CueClient implements it.
 type Writers interface {
+	RegisterArrival(channel string, earliestTime, latestTime time.Time) *origin.CueArrival
+	ReleaseArrival(*origin.CueArrival)
 	SendCueRequest(ctx context.Context, writer topology.Node, request origin.CueRequest) (origin.CueAnswer, error)
 	EndBroadcast(ctx context.Context, writer topology.Node, channel string, broadcastID media.TimelineID) error
 	ApplyRevocations(ctx context.Context, writer topology.Node, channel string) error

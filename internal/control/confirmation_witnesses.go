@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
+	"path"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +29,7 @@ type EtcdMember interface {
 // confirmOutcome makes the outcome of a change pending until etcd's witnesses have stored it. That includes the 404 and 409
 // from which a repeated request learns that the first one has succeeded.
 func (a *API) confirmOutcome(request *http.Request, route route, startedAt time.Time, result any, err error) (any, error) {
-	isChange := request.Method != http.MethodGet && !strings.HasSuffix(route.pattern, "/tokens") && !strings.HasSuffix(route.pattern, "/defragment")
+	isChange := request.Method != http.MethodGet && !slices.Contains([]string{"tokens", "captions", "defragment"}, path.Base(route.pattern)) // etcd stores none of those.
 	refusal, isRefusal := errors.AsType[*admin.Error](err)
 	isRepetition := isRefusal && (refusal.StatusCode == http.StatusConflict && route.statusCode == http.StatusCreated && route.scope != admin.ScopeCues ||
 		refusal.StatusCode == http.StatusNotFound && request.Method == http.MethodDelete)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -74,27 +75,36 @@ func (a *API) createCue(request *http.Request, body admin.CreateCueRequest) (adm
 	if err != nil {
 		return admin.Cue{}, newError(http.StatusBadRequest, "%v", err)
 	}
-	return a.changeCue(request, packager.CueStart, media.Cue{ID: body.ID, StartDate: startDate, Attributes: convertAttributes(body.Attributes)})
+	return a.changeCue(request, &packager.CueCommand{Cue: media.Cue{ID: body.ID, StartDate: startDate, Attributes: convertAttributes(body.Attributes)}})
 }
 
 func (a *API) updateCue(request *http.Request, body admin.UpdateCueRequest) (admin.Cue, error) {
-	return a.changeCue(request, packager.CueUpdate, media.Cue{ID: request.PathValue("id"), Attributes: convertAttributes(body.Attributes)})
+	command := &packager.CueCommand{Action: packager.CueUpdate, Cue: media.Cue{ID: request.PathValue("id"), Attributes: convertAttributes(body.Attributes)}}
+	if body.Sequence != nil {
+		if *body.Sequence < 1 {
+			return admin.Cue{}, newError(http.StatusBadRequest, "sequence is %d, expected at least 1", *body.Sequence)
+		}
+		hash := fnv.New64a() // A client's repetition is the same request, through any control node.
+		fmt.Fprintf(hash, "%q %d %q", command.ID, *body.Sequence, command.Attributes)
+		command.Sequence, command.RequestID = uint64(*body.Sequence), hash.Sum64()
+	}
+	return a.changeCue(request, command)
 }
 
 func (a *API) endCue(request *http.Request) error {
 	reason := cmp.Or(request.URL.Query().Get("reason"), media.CueSoldOut)
-	_, err := a.changeCue(request, packager.CueEnd, media.Cue{ID: request.PathValue("id"), EndReason: reason})
+	_, err := a.changeCue(request, &packager.CueCommand{Action: packager.CueEnd, Cue: media.Cue{ID: request.PathValue("id"), EndReason: reason}})
 	return err
 }
 
-func (a *API) changeCue(request *http.Request, action packager.CueAction, cue media.Cue) (admin.Cue, error) {
-	command, channelName := &packager.CueCommand{Action: action, Cue: cue, RequestID: rand.Uint64()}, request.PathValue("name")
+func (a *API) changeCue(request *http.Request, command *packager.CueCommand) (admin.Cue, error) {
+	command.RequestID = cmp.Or(command.RequestID, rand.Uint64())
 	if err := command.Validate(); err != nil {
 		return admin.Cue{}, newError(http.StatusBadRequest, "%v", err)
 	}
 	cues, err := a.sendCueRequest(request, command)
 	if len(cues) == 0 || err != nil && !admin.IsPending(err) {
-		return admin.Cue{}, convertWriterRefusal(err, channelName)
+		return admin.Cue{}, convertWriterRefusal(err, request.PathValue("name"))
 	}
 	described := describeCue(cues[0])
 	described.IsPending = err != nil

@@ -14,53 +14,105 @@ import (
 	"vaselka/internal/origin/packager"
 )
 
-// cueExchange sends one request for a cue, through any number of writers of one broadcast.
-type cueExchange struct {
+// writerExchange sends one request, through any number of writers of one broadcast.
+type writerExchange struct {
 	*API
-	request     origin.CueRequest
-	arrivalTime time.Time
+	request origin.CueRequest
+	// mayHaveEffect reports an attempt that may have reached a writer, and was not refused.
+	mayHaveEffect bool
+}
+
+// runOnChannel calls run with the request's channel, and with a deadline for the response. If usesCache is set, a live channel needs no
+// read of etcd: the writer checks the channel's ID, so only origin.ErrNotLive can mean that the cache is stale.
+func (e *writerExchange) runOnChannel(request *http.Request, usesCache bool, run func(context.Context) error) error {
+	request, cancel := withResponseDeadline(request)
+	defer cancel()
+	channel, err := e.Channels.Cached(request.PathValue("name")), origin.ErrNotLive
+	if e.request.Channel, e.request.ChannelID = request.PathValue("name"), channel.Value.ID; usesCache && e.state(channel).IsLive() {
+		err = run(request.Context())
+	}
+	if errors.Is(err, origin.ErrNotLive) && !e.mayHaveEffect {
+		if channel, err = e.findChannel(request); err == nil {
+			e.request.ChannelID, e.request.BroadcastID = channel.Value.ID, 0
+			err = run(request.Context())
+		}
+	}
+	if origin.IsRefusal(err) && e.mayHaveEffect { // A 4xx status would say that the request has had none.
+		return fmt.Errorf("an earlier attempt may have taken effect, and its repetition was refused: %s", err.Error())
+	}
+	return err
+}
+
+// sendAttempt sends the request to the writer that etcd names. prepare may change a copy of it, given that writer's broadcast.
+func (e *writerExchange) sendAttempt(ctx context.Context, prepare func(*origin.CueRequest, media.TimelineID)) (answer origin.CueAnswer, err error) {
+	entry, isRead := e.States.Cached(e.request.Channel), e.request.Command == nil && e.request.Caption == nil
+	if !e.isLive(entry) { // The broadcast may have started a moment ago.
+		if entry, err = e.readState(ctx, e.request.Channel); !entry.Value.IsOpen() || isRead && !e.isLive(entry) {
+			return answer, cmp.Or(err, origin.ErrNotLive)
+		}
+	}
+	writer, err := e.findWriter(entry.Value)
+	if err != nil {
+		return answer, err
+	}
+	request := e.request
+	prepare(&request, entry.Value.BroadcastID())
+	answer, err = e.Writers.SendCueRequest(ctx, writer, request)
+	if errors.Is(err, origin.ErrUncommitted) && (request.Command == nil || request.Command.Action != packager.CueEnd) {
+		err = errors.New(err.Error()) // Any other answer, pending or not, needs the committed record.
+	}
+	switch {
+	case isRead || errors.Is(err, origin.ErrNotSent):
+		return answer, err
+	case errors.Is(err, origin.ErrNotLive):
+		return answer, e.confirmNotLive(ctx)
+	}
+	// A repetition must not reach the next broadcast.
+	e.request.BroadcastID = cmp.Or(e.request.BroadcastID, answer.BroadcastID, entry.Value.BroadcastID())
+	e.mayHaveEffect = e.mayHaveEffect || !origin.IsRefusal(err)
+	return answer, err
+}
+
+// cueExchange is the writerExchange of a cue's command, or of a request for the running cues.
+type cueExchange struct {
+	writerExchange
 	// cues or refusal is the newest answer.
 	cues    []media.Cue
 	refusal error
-	// wasSent reports that an attempt may have reached a writer.
-	wasSent bool
 }
 
 // sendCueRequest returns the running cues if command is nil. With a pending error, it returns the committed cue too,
 // unless that has ended and left the playlists.
 func (a *API) sendCueRequest(request *http.Request, command *packager.CueCommand) ([]media.Cue, error) {
-	exchange := &cueExchange{API: a, arrivalTime: time.Now()}
-	request, cancel := withResponseDeadline(request)
-	defer cancel()
-	// An auction's updates need no read of etcd. The writer checks the channel's ID, and only ErrNotLive can mean that the cache is stale.
-	cached := a.Channels.Cached(request.PathValue("name"))
-	if command != nil && command.Action == packager.CueUpdate && a.state(cached).IsLive() {
-		if cues, err := exchange.run(request.Context(), cached, command); !errors.Is(err, origin.ErrNotLive) || exchange.wasSent {
-			return cues, err
+	e := &cueExchange{writerExchange: writerExchange{API: a, request: origin.CueRequest{Channel: request.PathValue("name"), Command: command}}}
+	if command != nil {
+		knownRevision := e.findKnownRevision()
+		earliestTime, latestTime := a.boundArrival(request)
+		e.request.Arrival = a.Writers.RegisterArrival(e.request.Channel, earliestTime, latestTime)
+		defer a.Writers.ReleaseArrival(e.request.Arrival)
+		if time.Since(earliestTime) < minStallDuration { // The cache may have passed an older request.
+			command.KnownRevision = knownRevision
 		}
 	}
-	channel, err := a.findChannel(request)
-	if err != nil {
+	err := e.runOnChannel(request, command != nil && command.Action == packager.CueUpdate, e.run)
+	if err != nil && !admin.IsPending(err) {
 		return nil, err
 	}
-	return exchange.run(request.Context(), channel, command)
+	return e.cues, err
 }
 
-func (e *cueExchange) run(ctx context.Context, channel channelEntry, command *packager.CueCommand) ([]media.Cue, error) {
-	e.request = origin.CueRequest{Channel: channel.Key, ChannelID: channel.Value.ID, Command: command}
-	if command != nil {
-		command.KnownRevision = e.findKnownRevision()
-	}
-	err := e.repeatUntilRecorded(ctx, channel.Key, e.send)
-	switch isRefused := e.refusal != nil; {
+func (e *cueExchange) run(ctx context.Context) error {
+	e.cues, e.refusal = nil, nil
+	err := e.repeatUntilRecorded(ctx, e.request.Channel, e.send)
+	switch command, isRefused := e.request.Command, e.refusal != nil; {
 	case isRefused && admin.IsPending(err) && command.Action != packager.CueEnd:
-		return nil, fmt.Errorf("etcd has not recorded the change that causes this answer, so it is not final: %s", e.refusal.Error())
+		return fmt.Errorf("etcd has not recorded the change that causes this answer, so it is not final: %s", e.refusal.Error())
 	case isRefused:
-		return nil, cmp.Or(err, e.refusal)
+		return cmp.Or(err, e.refusal)
 	case err == nil && command != nil:
-		err = e.recordCueID(ctx, e.formatCueKey(e.request.BroadcastID))
+		return e.recordCueID(ctx, e.formatCueKey(e.request.BroadcastID))
 	}
-	return e.cues, err
+	return err
 }
 
 func (e *cueExchange) formatCueKey(broadcastID media.TimelineID) string {
@@ -77,13 +129,13 @@ func (e *cueExchange) findKnownRevision() (revision int) {
 	return revision
 }
 
-func (e *cueExchange) isLive(entry stateEntry) bool {
+func (e *writerExchange) isLive(entry stateEntry) bool {
 	return entry.Value.IsLive() && entry.Value.ChannelID == e.request.ChannelID
 }
 
 // confirmNotLive returns origin.ErrNotLive if etcd agrees with a writer's answer. That writer may be an earlier broadcast's,
 // and an end that etcd lacks can be undone.
-func (e *cueExchange) confirmNotLive(ctx context.Context) error {
+func (e *writerExchange) confirmNotLive(ctx context.Context) error {
 	entry, err := e.readState(ctx, e.request.Channel)
 	if err == nil && e.isLive(entry) {
 		return errors.New("a broadcast of the channel has just ended, but etcd has one that is live")
@@ -91,45 +143,32 @@ func (e *cueExchange) confirmNotLive(ctx context.Context) error {
 	return cmp.Or(err, origin.ErrNotLive)
 }
 
+// prepareCommand adds what only control nodes know.
+func (e *cueExchange) prepareCommand(request *origin.CueRequest, broadcastID media.TimelineID) {
+	if request.Command == nil {
+		return
+	}
+	if request.Command.Action == packager.CueStart { // IsIDUsed holds only for that broadcast, and the cache may be stale.
+		request.BroadcastID = cmp.Or(request.BroadcastID, broadcastID)
+	}
+	request.Command.IsIDUsed = e.UsedCueIDs.Cached(e.formatCueKey(cmp.Or(request.BroadcastID, broadcastID))).Exists()
+	request.ExceededLimit = e.describeExceededLimit(request.Channel)
+}
+
 // send returns no error for a cue's refusal, because the loss of two stores can undo its cause like any other change.
-func (e *cueExchange) send(ctx context.Context) (_ stateCondition, err error) {
-	entry := e.States.Cached(e.request.Channel)
-	if !e.isLive(entry) { // The broadcast may have started a moment ago.
-		if entry, err = e.readState(ctx, e.request.Channel); !entry.Value.IsOpen() || e.request.Command == nil && !e.isLive(entry) {
-			return nil, cmp.Or(err, origin.ErrNotLive)
-		}
-	}
-	writer, err := e.findWriter(entry.Value)
-	if err != nil {
-		return nil, err
-	}
-	if command := e.request.Command; command != nil {
-		command.RequestAge, e.request.ExceededLimit = time.Since(e.arrivalTime), e.describeExceededLimit(e.request.Channel)
-		command.IsIDUsed = e.UsedCueIDs.Cached(e.formatCueKey(entry.Value.BroadcastID())).Exists()
-	}
-	answer, err := e.Writers.SendCueRequest(ctx, writer, e.request)
-	if errors.Is(err, origin.ErrUncommitted) && (e.request.Command == nil || e.request.Command.Action != packager.CueEnd) {
-		err = errors.New(err.Error()) // Any other answer, pending or not, needs the cues of the committed record.
-	}
+func (e *cueExchange) send(ctx context.Context) (stateCondition, error) {
+	answer, err := e.sendAttempt(ctx, e.prepareCommand)
 	switch {
 	case e.request.Command == nil:
 		e.cues = answer.Cues
 		return nil, err
-	case errors.Is(err, origin.ErrNotSent):
-		return nil, err
-	case errors.Is(err, origin.ErrNotLive):
-		return nil, e.confirmNotLive(ctx)
-	}
-	// The command may have taken effect, so a repetition must not reach the next broadcast.
-	e.request.BroadcastID = cmp.Or(e.request.BroadcastID, answer.BroadcastID, entry.Value.BroadcastID())
-	if e.wasSent && errors.Is(err, packager.ErrTooManyCues) {
+	case e.mayHaveEffect && errors.Is(err, packager.ErrTooManyCues):
 		return nil, fmt.Errorf("an earlier attempt may take effect, and its repetition met a limit: %s", err.Error())
-	}
-	if e.wasSent = true; err != nil && !origin.IsRefusal(err) {
+	case errors.Is(err, origin.ErrNotLive) || err != nil && !origin.IsRefusal(err):
 		return nil, err
 	}
 	e.cues, e.refusal = answer.Cues, err
-	if errors.Is(err, packager.ErrTooManyCues) || answer.EventPosition == (media.Position{}) {
+	if errors.Is(err, packager.ErrTooManyCues) || errors.Is(err, packager.ErrCueOrderUnknown) || answer.EventPosition == (media.Position{}) {
 		return nil, nil
 	}
 	return func(entry stateEntry) bool {

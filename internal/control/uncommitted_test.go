@@ -34,7 +34,7 @@ func TestEndThatACutOffWriterCannotCommitIsPendingInTime(t *testing.T) {
 	memnet.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.startBroadcast(t)
-		f.Writers = stalledWriter{}
+		f.Writers = stalledWriter{f}
 		for _, hasEtcd := range []bool{true, false} {
 			if !hasEtcd {
 				f.etcd.Stop()

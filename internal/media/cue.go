@@ -55,9 +55,11 @@ type CueTracking struct {
 	// Only the newest revision of an updated cue has them.
 	FirstAttributesHash uint64   `json:"first_attributes_hash,omitempty"`
 	RequestIDs          []uint64 `json:"request_ids,omitempty"`
+	// Sequence is the highest that a client has given an update of the cue. Only the newest revision has it.
+	Sequence uint64 `json:"sequence,string,omitempty"`
 	// IsUnlisted reports a superseded revision that this one record carries for events and the history, and no playlist lists.
 	IsUnlisted bool `json:"unlisted,omitempty"`
-	// HasExpired reports that a record has reached the planned end. The cue then has had its last event.
+	// HasExpired reports that the cue has run out, and takes no further change. It then has had its last event.
 	HasExpired bool `json:"expired,omitempty"`
 }
 

@@ -150,6 +150,7 @@ func (c *Cue) VisitFields(f *codec.Fields) {
 	f.UintList(10, &c.Tracking.RequestIDs)
 	f.Bool(11, &c.Tracking.IsUnlisted)
 	f.Bool(12, &c.Tracking.HasExpired)
+	codec.Uint(f, 13, &c.Tracking.Sequence)
 }
 
 func (a *CueAttribute) visitFields(f *codec.Fields) {

@@ -101,6 +101,7 @@ func (r *controlRole) setUp(node *Node) error {
 		Archive: node.archive, TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(api.ReclaimCueIDs)
+	node.addTask(api.RunStallDetector)
 	node.addTask(api.ReclaimRevocations)
 	node.addTask(api.MergeStoredRetentions)
 	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded)

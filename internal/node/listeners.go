@@ -15,6 +15,7 @@ import (
 
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control"
 	"vaselka/internal/transport/httpserver"
 	"vaselka/internal/transport/wait"
 	"vaselka/internal/transport/wire"
@@ -143,6 +144,7 @@ type muxServer struct {
 func newMuxServer(handler http.Handler, logger *slog.Logger) muxServer {
 	server := &http.Server{
 		Handler:           handler,
+		ConnContext:       control.AttachSocket,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		WriteTimeout:      2 * time.Minute,

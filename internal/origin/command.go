@@ -111,6 +111,11 @@ func (b *broadcast) commitEnd() error {
 
 // callAndWait runs start on the loop's goroutine, and then waits for a commit after which isDone returns true.
 func (b *broadcast) callAndWait(start func() error, isDone func() bool) error {
+	return b.startCommand(start, isDone)()
+}
+
+// startCommand is callAndWait, except that it returns the function that waits.
+func (b *broadcast) startCommand(start func() error, isDone func() bool) (waitUntilDone func() error) {
 	done := make(chan struct{})
 	waiter := func() bool {
 		if !isDone() {
@@ -126,15 +131,17 @@ func (b *broadcast) callAndWait(start func() error, isDone func() bool) error {
 		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	select {
-	case <-done:
-		return nil
-	case <-b.writer.Done():
-		return errBroadcastStopped
-	case <-time.After(commandTimeout):
-		return ErrUncommitted
+	return func() error {
+		if err != nil {
+			return err
+		}
+		select {
+		case <-done:
+			return nil
+		case <-b.writer.Done():
+			return errBroadcastStopped
+		case <-time.After(commandTimeout):
+			return ErrUncommitted
+		}
 	}
 }

@@ -44,6 +44,8 @@ type CueRequest struct {
 	Caption *packager.CaptionCommand `json:"caption,omitempty"`
 	// ExceededLimit, unless it is empty, is the reason to refuse a command that would add a revision.
 	ExceededLimit string `json:"exceeded_limit,omitempty"`
+	// Arrival is the result of CueClient.RegisterArrival for Command. If it is nil, the request arrives when it is sent.
+	Arrival *CueArrival `json:"-"`
 }
 
 // CueAnswer is a writer's answer to a CueRequest, which it may have refused.
@@ -86,32 +88,45 @@ func findRefusalCause(err error) int {
 // IsRefusal reports whether err is a writer's final answer to a command of a Client.
 func IsRefusal(err error) bool { return findRefusalCause(err) >= 0 }
 
-func (s *Service) runCueRequest(request CueRequest) (CueAnswer, error) {
+// startCueRequest queues a request's command for the next record, and returns the function that awaits the answer.
+func (s *Service) startCueRequest(request CueRequest, arrival timeRange) (waitForAnswer func() (CueAnswer, error)) {
 	broadcast := s.findBroadcast(request.Channel)
 	if broadcast == nil {
-		return CueAnswer{}, errBroadcastStopped
+		return func() (CueAnswer, error) { return CueAnswer{}, errBroadcastStopped }
 	}
 	if request.Caption != nil {
-		return broadcast.runCaptionRequest(request)
+		return func() (CueAnswer, error) { return broadcast.runCaptionRequest(request) }
 	}
-	result, err := broadcast.decideCueRequest(request)
-	if request.Command == nil && errors.Is(err, ErrNotLive) {
-		err = cmp.Or(broadcast.confirmWriter(), err)
+	var result *packager.CueResult
+	waitUntilCommitted := broadcast.startCommand(func() (err error) {
+		result, err = broadcast.submitCueRequest(request, arrival)
+		return err
+	}, func() bool { return result.IsDecided && broadcast.isCommitted(result.Position) })
+	return func() (CueAnswer, error) {
+		err := waitUntilCommitted()
+		if request.Command == nil && errors.Is(err, ErrNotLive) {
+			err = cmp.Or(broadcast.confirmWriter(), err)
+		}
+		if err != nil {
+			return CueAnswer{}, err
+		}
+		return broadcast.buildCueAnswer(request, result)
 	}
-	if err != nil {
-		return CueAnswer{}, err
-	}
-	answer := CueAnswer{Cues: slices.Clone(result.Cues), BroadcastID: broadcast.getBroadcastID(), Timeline: broadcast.writer.Timeline}
+}
+
+// buildCueAnswer takes a result whose record is committed.
+func (b *broadcast) buildCueAnswer(request CueRequest, result *packager.CueResult) (CueAnswer, error) {
+	answer := CueAnswer{Cues: slices.Clone(result.Cues), BroadcastID: b.getBroadcastID(), Timeline: b.writer.Timeline}
 	for index := range answer.Cues {
 		answer.Cues[index].Tracking = media.CueTracking{}
 	}
-	for _, event := range broadcast.writer.ListUnrecordedEvents() {
+	for _, event := range b.writer.ListUnrecordedEvents() {
 		if request.Command != nil && event.Cue.ID == request.Command.ID && !result.Position.IsBefore(event.Position) {
 			answer.EventPosition = event.Position
 		}
 	}
 	if answer.EventPosition == (media.Position{}) { // The answer will not be compared with etcd.
-		return answer, cmp.Or(broadcast.confirmWriter(), result.Err)
+		return answer, cmp.Or(b.confirmWriter(), result.Err)
 	}
 	return answer, result.Err
 }
@@ -136,32 +151,29 @@ func (b *broadcast) confirmWriter() error {
 	return errors.New("this origin cannot confirm that it still writes the channel")
 }
 
-// decideCueRequest waits until the record that decides the request's result is committed.
-func (b *broadcast) decideCueRequest(request CueRequest) (*packager.CueResult, error) {
-	var result *packager.CueResult
-	submit := func() (err error) {
-		if err := b.checkAddressee(request); err != nil {
-			return err
-		}
-		switch now := b.time(); {
-		case b.isSuspended && (request.Command == nil || request.Command.Action != packager.CueEnd):
-			return errors.New(errSuspended.Message) // No record or barrier would decide the request.
-		case request.Command == nil:
-			result = b.packager.ListRunningCues(now)
-			return nil
-		case !b.packager.WouldAddCue(*request.Command, now):
-		case request.ExceededLimit != "":
-			return fmt.Errorf("%w: %s", packager.ErrTooManyCues, request.ExceededLimit)
-		default:
-			if err := b.admitCueRevision(request.Command.Action, now); err != nil {
-				return err
-			}
-		}
-		result, err = b.packager.AddCueCommand(*request.Command, b.time())
-		return err
+// submitCueRequest requires the mutex.
+func (b *broadcast) submitCueRequest(request CueRequest, arrival timeRange) (*packager.CueResult, error) {
+	if err := b.checkAddressee(request); err != nil {
+		return nil, err
 	}
-	err := b.callAndWait(submit, func() bool { return result.IsDecided && b.isCommitted(result.Position) })
-	return result, err
+	if b.isSuspended && (request.Command == nil || request.Command.Action != packager.CueEnd) {
+		return nil, errors.New(errSuspended.Message) // No record or barrier would decide the request.
+	}
+	now := b.time()
+	if request.Command == nil {
+		return b.packager.ListRunningCues(now), nil
+	}
+	command := *request.Command
+	command.RequestAge, command.AgeUncertainty = now.Sub(arrival.latest), arrival.measureWidth()
+	if b.packager.WouldAddCue(command, now) {
+		if request.ExceededLimit != "" {
+			return nil, fmt.Errorf("%w: %s", packager.ErrTooManyCues, request.ExceededLimit)
+		}
+		if err := b.admitCueRevision(command.Action, now); err != nil {
+			return nil, err
+		}
+	}
+	return b.packager.AddCueCommand(command, now)
 }
 
 // checkAddressee returns nil if the broadcast is the one that request names, is live, and has a record.

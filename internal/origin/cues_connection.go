@@ -3,8 +3,8 @@ package origin
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -29,51 +29,45 @@ var cueOptions = wire.Options{
 	SilenceTimeout:    commandOptions.SilenceTimeout,
 }
 
+// cueCall is a request, or the answer to a probe if ProbeTime is set. Earlier releases send only CueRequest and CallID.
 type cueCall struct {
 	CueRequest
 	CallID uint64 `json:"call_id"`
+	// SendTime is on the client's monotonic clock. It is positive.
+	SendTime  time.Duration `json:"send_time,omitempty"`
+	ProbeTime time.Duration `json:"probe_time,omitempty"`
+	// UnsentArrivals holds, by channel, the time of the oldest command that the client has yet to send on this connection. In a request,
+	// it covers only the request's channel.
+	UnsentArrivals map[string]time.Duration `json:"unsent_arrivals,omitempty"`
 }
 
+// cueReply is the answer to a request, or a probe if ProbeTime is set.
 type cueReply struct {
 	CueAnswer
 	CallID uint64    `json:"call_id"`
 	Error  *cueError `json:"error,omitempty"`
-}
-
-func (s *Service) serveCueRequests(conn *wire.Conn) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	// The client repeats a request that gets no valid reply, so failures need no handling.
-	_ = conn.ReceiveAll(func(message wire.Message) error {
-		var call cueCall
-		if err := json.Unmarshal(message.Body, &call); err != nil {
-			return err
-		}
-		calls.Go(func() {
-			answer, err := s.runCueRequest(call.CueRequest)
-			reply := cueReply{CueAnswer: answer, CallID: call.CallID}
-			if err != nil {
-				reply.Error = &cueError{Message: err.Error(), CauseIndex: findRefusalCause(err), IsUncommitted: errors.Is(err, ErrUncommitted)}
-			}
-			body, _ := json.Marshal(reply)
-			_ = conn.Send(typeCueMessage, body)
-		})
-		return nil
-	})
+	// ProbeTime is on the writer's monotonic clock. It is positive.
+	ProbeTime time.Duration `json:"probe_time,omitempty"`
 }
 
 // CueClient is a Client that also sends cue requests, on one connection per writer.
 type CueClient struct {
 	Client
+	clock   monotonicClock
+	clockID uint64
 
 	mutex       sync.Mutex
 	connections map[string]*cueConnection
 	lastCallID  uint64
+	backlogs    map[string]*cueBacklog
 }
 
 // NewCueClient returns a client without connections. Each closes by itself once it is idle.
 func NewCueClient(dialer wire.Dialer) *CueClient {
-	return &CueClient{Client: Client{Dialer: dialer}, connections: map[string]*cueConnection{}}
+	return &CueClient{
+		Client: Client{Dialer: dialer}, clock: newMonotonicClock(), clockID: rand.Uint64() | 1,
+		connections: map[string]*cueConnection{}, backlogs: map[string]*cueBacklog{},
+	}
 }
 
 // cueConnection sets conn or dialErr, and then closes dialed. The client's mutex guards the remaining fields.
@@ -87,8 +81,11 @@ type cueConnection struct {
 }
 
 // SendCueRequest returns once the record that decides the answer is committed.
-func (c *CueClient) SendCueRequest(ctx context.Context, writer topology.Node, request CueRequest) (CueAnswer, error) {
-	startTime := time.Now()
+func (c *CueClient) SendCueRequest(ctx context.Context, writer topology.Node, request CueRequest) (_ CueAnswer, err error) {
+	if request.Command != nil && request.Arrival == nil {
+		request.Arrival = c.RegisterArrival(request.Channel, time.Now(), time.Now())
+		defer c.ReleaseArrival(request.Arrival)
+	}
 	connection, callID, replies := c.startCall(writer.PeerAddress, findExchangeTimeout(writer))
 	defer c.endCall(connection, callID)
 	select {
@@ -99,15 +96,12 @@ func (c *CueClient) SendCueRequest(ctx context.Context, writer topology.Node, re
 	if connection.dialErr != nil {
 		return CueAnswer{}, fmt.Errorf("%w: %w", ErrNotSent, connection.dialErr)
 	}
+	if err := c.sendCall(connection, cueCall{CueRequest: request, CallID: callID}); err != nil {
+		return CueAnswer{}, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
 	if request.Command != nil {
-		request.Command = new(*request.Command)
-		request.Command.RequestAge += time.Since(startTime)
+		defer func() { c.endAttempt(request.Arrival, err == nil || IsRefusal(err)) }()
 	}
-	body, err := json.Marshal(cueCall{request, callID})
-	if err != nil {
-		return CueAnswer{}, err
-	}
-	_ = connection.conn.Send(typeCueMessage, body) // A failure closes the connection.
 	select {
 	case reply := <-replies:
 		if reply.Error != nil {
@@ -171,6 +165,9 @@ func (c *CueClient) runConnection(address string, dialTimeout time.Duration, con
 		err := json.Unmarshal(message.Body, &reply)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		if err == nil && reply.ProbeTime != 0 {
+			return c.answerProbe(connection, reply.ProbeTime)
+		}
 		if replies := connection.replies[reply.CallID]; err == nil && replies != nil {
 			delete(connection.replies, reply.CallID)
 			replies <- reply

@@ -36,6 +36,8 @@ type CreateCueRequest struct {
 // UpdateCueRequest is the body of PATCH /v1/channels/{name}/cues/{id}. An empty value removes its attribute.
 type UpdateCueRequest struct {
 	Attributes CueAttributes `json:"attributes"`
+	// Sequence, from 1, makes the update safe to repeat: a cue takes only an update whose Sequence exceeds those of its earlier ones.
+	Sequence *int64 `json:"sequence,omitempty"`
 }
 
 // Cue is a committed cue. Its dates are capture dates, as in playlists.

@@ -47,24 +47,42 @@ const (
 type CueCommand struct {
 	Action CueAction
 	media.Cue
-	// RequestAge is the time from the operator's request to the sending of the command.
-	RequestAge time.Duration
+	// The request has arrived at its control node between RequestAge and RequestAge plus AgeUncertainty ago. On its way to
+	// the writer, a command has its age when it was sent, which only writers of earlier releases use.
+	RequestAge     time.Duration
+	AgeUncertainty time.Duration `json:"-"`
+	NodeArrival    NodeArrival   `json:",omitzero"`
+	// Sequence, unless it is 0, is the client's number of an update. A cue takes only rising ones.
+	Sequence uint64 `json:",omitempty"`
 	// RequestID, unless it is 0, is the same in each repetition of an update, which then takes effect at most once.
 	RequestID uint64
 	// KnownRevision, unless it is 0, is a revision that the cue had before the request.
 	KnownRevision int
 	// IsIDUsed reports that the broadcast has had a cue with the ID, so that a start can only be a repetition.
 	IsIDUsed bool
-	// overtaken holds the attributes of an update that a later request has already set. Attributes lacks them.
-	overtaken []media.CueAttribute
 }
 
 // commandDates places a command in a broadcast.
 type commandDates struct {
-	// record is the date at which the command's record ends. It decides whether a cue has run out.
+	// record is the date at which the command's record ends.
 	record time.Time
 	// effect is the date of the first frame that the command changes.
 	effect time.Time
+	// request is the date of the request's arrival. It is zero for an encoder's cue.
+	request time.Time
+}
+
+// isInTime reports whether the command has arrived before the planned end of cue, or before the record that reaches it.
+func (d commandDates) isInTime(cue *media.Cue) bool {
+	return !cue.Tracking.HasExpired && (cue.IsRunningAt(d.request) || cue.IsRunningAt(d.record))
+}
+
+// limitEffect returns the dates with an effect on or before the last millisecond of a cue that ends at endDate.
+func (d commandDates) limitEffect(endDate time.Time) commandDates {
+	if !d.effect.Before(endDate) {
+		d.effect = endDate.Add(-time.Millisecond)
+	}
+	return d
 }
 
 // Validate checks what does not depend on the broadcast's cues.
@@ -107,12 +125,14 @@ func (l cueList) applyCommand(command CueCommand, dates commandDates) (cueList, 
 		return l.startCue(command.Cue, dates)
 	case index < 0:
 		return nil, fmt.Errorf("%w: no cue has the ID %q", ErrCueNotRunning, command.ID)
-	case command.Action == CueUpdate && len(command.overtaken) > 0:
-		return l.recordOvertakenUpdate(index, command, dates)
 	case command.Action == CueUpdate:
 		return l.updateCue(index, command, dates)
-	case l[index].IsRunningAt(dates.effect):
-		return l.endCue(index, command.EndReason, dates), nil
+	case dates.isInTime(&l[index]):
+		return l.endCue(index, command.EndReason, dates.limitEffect(l[index].PlannedEndDate())), nil
+	case l[index].EndReason == "" && !l[index].Tracking.HasExpired: // No delayed update may extend the cue after a confirmed end.
+		expired := slices.Clone(l)
+		expired[index].Tracking.HasExpired = true
+		return expired, nil
 	}
 	return nil, nil
 }
@@ -147,12 +167,23 @@ func (l cueList) startCue(cue media.Cue, dates commandDates) (cueList, error) {
 
 func (l cueList) updateCue(index int, command CueCommand, dates commandDates) (cueList, error) {
 	current, tracking := &l[index], l[index].Tracking
-	attributes := mergeAttributes(current.Attributes, command.Attributes)
+	next := media.Cue{ID: current.ID, Revision: current.Revision + 1, Attributes: mergeAttributes(current.Attributes, command.Attributes)}
 	switch {
-	case slices.Equal(attributes, current.Attributes) || slices.Contains(tracking.RequestIDs, command.RequestID):
+	case slices.Contains(tracking.RequestIDs, command.RequestID):
 		return nil, nil
-	case !current.IsRunningAt(dates.record) || tracking.HasExpired:
+	case command.Sequence != 0 && command.Sequence <= tracking.Sequence:
+		return nil, fmt.Errorf("%w: sequence is %d, expected above %d, which an update of cue %q has had", ErrCueConflict, command.Sequence, tracking.Sequence, current.ID)
+	case command.Sequence == 0 && slices.Equal(next.Attributes, current.Attributes): // Only a revision takes a sequence to etcd.
+		return nil, nil
+	case !dates.isInTime(current):
 		return nil, fmt.Errorf("%w: cue %q ended at %s", ErrCueNotRunning, current.ID, current.EffectiveEndDate().Format(time.RFC3339Nano))
+	}
+	if totalDuration, err := next.ParseTotalDuration(); err == nil {
+		endDate, date := current.FirstStartDate().Add(totalDuration), selectLaterTime(dates.record, dates.effect)
+		if endDate.Before(current.PlannedEndDate()) && !endDate.After(selectLaterTime(date, current.StartDate)) {
+			return nil, fmt.Errorf("%w: duration is %v, but cue %q has already run for %v", ErrCueConflict, totalDuration, next.ID, date.Sub(current.FirstStartDate()))
+		}
+		dates = dates.limitEffect(endDate)
 	}
 	if current.Revision == 1 {
 		tracking.FirstAttributesHash = hashAttributes(current.Attributes)
@@ -160,33 +191,11 @@ func (l cueList) updateCue(index int, command CueCommand, dates commandDates) (c
 	if command.RequestID != 0 {
 		tracking.RequestIDs = append(slices.Clip(tracking.RequestIDs[max(len(tracking.RequestIDs)+1-maxRequestIDCount, 0):]), command.RequestID)
 	}
+	tracking.Sequence = max(tracking.Sequence, command.Sequence)
 	ended := l.endCue(index, media.CueUpdated, dates)
 	ended[index].Tracking = media.CueTracking{EndRecordDate: ended[index].Tracking.EndRecordDate}
-	next := media.Cue{ID: current.ID, Revision: current.Revision + 1, StartDate: ended[index].EndDate, Attributes: attributes, Tracking: tracking}
-	elapsed := selectLaterTime(next.StartDate, dates.record).Sub(current.FirstStartDate())
-	if totalDuration, err := next.ParseTotalDuration(); err == nil && totalDuration <= elapsed {
-		return nil, fmt.Errorf("%w: duration is %v, but cue %q has already run for %v", ErrCueConflict, totalDuration, next.ID, elapsed)
-	}
+	next.StartDate, next.Tracking = ended[index].EndDate, tracking
 	return ended.addRevision(next, current.FirstStartDate())
-}
-
-// recordOvertakenUpdate adds a revision with all values of command for the history, and supersedes it at once with one that
-// has the values of the later requests.
-func (l cueList) recordOvertakenUpdate(index int, command CueCommand, dates commandDates) (cueList, error) {
-	requested, restoration := command, CueCommand{Action: CueUpdate, Cue: media.Cue{ID: command.ID}}
-	requested.Attributes = slices.Concat(command.Attributes, command.overtaken)
-	for _, attribute := range command.overtaken {
-		restoration.Attributes = append(restoration.Attributes, media.CueAttribute{Name: attribute.Name, Value: getAttributeValue(l[index], attribute.Name)})
-	}
-	recorded, err := l.updateCue(index, requested, dates)
-	if recorded == nil || err != nil { // The overtaken values alone must not fail the command.
-		return l.updateCue(index, command, dates)
-	}
-	restored, err := recorded.updateCue(len(recorded)-1, restoration, dates)
-	if restored == nil && err == nil {
-		return recorded, nil
-	}
-	return restored, err
 }
 
 func (l cueList) endCue(index int, reason string, dates commandDates) cueList {

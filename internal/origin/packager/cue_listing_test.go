@@ -64,24 +64,6 @@ func TestAuctionListsItsNewestRevisionsAndRecordsAll(t *testing.T) {
 	}
 }
 
-func TestOvertakenUpdateIsRecordedAndDoesNotWin(t *testing.T) {
-	s := startSimulatorWithCue(t, "PRICE=1")
-	delayed := buildUpdate("PRICE=2")
-	delayed.RequestAge, delayed.RequestID = time.Second, 2
-	_, err := s.packager.AddCueCommand(buildUpdate("PRICE=3"), s.now)
-	require.NoError(t, err)
-	decideCommand(t, s, delayed)
-	require.Equal(t, []string{"cue.started 1", "cue.updated 2", "cue.updated 3"}, listCueEvents(s), "within one record")
-
-	delayed = buildUpdate("PRICE=4")
-	delayed.RequestAge, delayed.RequestID = time.Second, 4
-	decideCommand(t, s, buildUpdate("PRICE=5"))
-	for range 2 {
-		require.Equal(t, "5", getPrice(decideCommand(t, s, delayed).Cues[0]))
-		require.Equal(t, []string{"cue.updated 5", "cue.updated 4", "cue.updated 5"}, listCueEvents(s)[3:])
-	}
-}
-
 func TestCueThatRunsOutHasOneEnd(t *testing.T) {
 	for name, wait := range map[string]func(s *simulator){
 		"live":        func(s *simulator) { s.runFor(3 * time.Second) },

@@ -18,6 +18,9 @@ const (
 	maxMarkOffset = 60 * media.Timescale
 	// maxDateLead exceeds the time by which the date of a record's end can be ahead of the present.
 	maxDateLead = 2 * time.Second
+	// expiryDelay is how long after its planned end a cue awaits the requests that have arrived before that end. It outlasts a
+	// takeover, and is below the 3 s by which viewers' countdowns trail.
+	expiryDelay = 2 * time.Second
 )
 
 // CueResult is the outcome of a CueCommand. The Packager fills it in when it emits the next record.
@@ -33,14 +36,18 @@ type CueResult struct {
 type pendingCue struct {
 	command CueCommand
 	result  *CueResult
-	// requestTime is that of the operator's request, and requestDate that of the frame that was captured then.
-	requestTime, requestDate time.Time
+	arrival arrival
+	// requestDate is that of the frame that was captured when the operator's request arrived.
+	requestDate time.Time
 	// markSession is the session whose decode time markTime is, or nil for a cue that is not an encoder's mark.
 	markSession *session
 	markTime    int64
 }
 
-func (c *pendingCue) isUpdate() bool { return c.command.Action == CueUpdate }
+func (p *Packager) newPendingCue(command CueCommand, now time.Time) pendingCue {
+	arrival := newArrival(command, now)
+	return pendingCue{command: command, result: new(CueResult), arrival: arrival, requestDate: p.ConvertToDate(arrival.latestTime).Truncate(time.Millisecond)}
+}
 
 // ListRunningCues returns the cues of the newest record, which must exist, that run or are still to start.
 func (p *Packager) ListRunningCues(now time.Time) *CueResult {
@@ -54,8 +61,9 @@ func (p *Packager) WouldAddCue(command CueCommand, now time.Time) bool {
 	if p.findPendingResult(command) != nil {
 		return false
 	}
-	cues := p.predictCues()
-	changed, err := p.tryCommand(cues, pendingCue{command: command, requestTime: now.Add(-command.RequestAge)})
+	added := p.newPendingCue(command, now)
+	cues := p.predictCues(added)
+	changed, err := p.tryCommand(cues, added)
 	return len(changed) > len(cues) || errors.Is(err, ErrTooManyCues) // The next record may have room.
 }
 
@@ -69,10 +77,10 @@ func (p *Packager) findPendingResult(command CueCommand) *CueResult {
 	return nil
 }
 
-// predictCues returns the cues of the newest record, which must exist, after the pending commands.
-func (p *Packager) predictCues() cueList {
+// predictCues returns the cues of the newest record, which must exist, after the pending commands that would precede added.
+func (p *Packager) predictCues(added pendingCue) cueList {
 	cues := cueList(p.last.Cues)
-	for _, pending := range p.pendingCues {
+	for _, pending := range p.pendingCues[:p.findQueueIndex(added)] {
 		if changed, _ := p.tryCommand(cues, pending); changed != nil {
 			cues = changed
 		}
@@ -82,7 +90,7 @@ func (p *Packager) predictCues() cueList {
 
 func (p *Packager) tryCommand(cues cueList, pending pendingCue) (cueList, error) {
 	date := calculateCommandDate(p.last)
-	return cues.applyCommand(p.resolveCommand(pending), commandDates{record: date, effect: date})
+	return cues.applyCommand(p.resolveCommand(pending), commandDates{record: date, effect: date, request: pending.requestDate})
 }
 
 // AddCueCommand queues a command for the next record. An update or an end takes effect with the first frame after that
@@ -92,8 +100,7 @@ func (p *Packager) AddCueCommand(command CueCommand, now time.Time) (*CueResult,
 	if result := p.findPendingResult(command); result != nil {
 		return result, nil
 	}
-	pending := pendingCue{command: command, result: new(CueResult), requestTime: now.Add(-command.RequestAge)}
-	pending.requestDate = p.ConvertToDate(pending.requestTime).Truncate(time.Millisecond)
+	pending := p.newPendingCue(command, now)
 	return pending.result, p.addPendingCue(pending)
 }
 
@@ -119,12 +126,7 @@ func (p *Packager) addPendingCue(added pendingCue) error {
 	if err := cmp.Or(added.command.Validate(), p.checkQueueLength(added)); err != nil {
 		return err
 	}
-	// Updates that have overtaken each other on their way regain the order of their requests.
-	index := len(p.pendingCues)
-	for index > 0 && added.isUpdate() && p.pendingCues[index-1].isUpdate() && added.requestTime.Before(p.pendingCues[index-1].requestTime) {
-		index--
-	}
-	p.pendingCues = slices.Insert(p.pendingCues, index, added)
+	p.pendingCues = slices.Insert(p.pendingCues, p.findQueueIndex(added), added)
 	return nil
 }
 
@@ -133,7 +135,7 @@ func (p *Packager) checkQueueLength(added pendingCue) error {
 		return nil
 	}
 	if p.last != nil {
-		if changed, err := p.tryCommand(p.predictCues(), added); changed != nil || errors.Is(err, ErrTooManyCues) {
+		if changed, err := p.tryCommand(p.predictCues(added), added); changed != nil || errors.Is(err, ErrTooManyCues) {
 			return err
 		}
 	}
@@ -155,7 +157,7 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 	previous, isChanged := cues, false
 	for _, pending := range p.pendingCues {
 		pending.command = p.resolveCommand(pending)
-		dates := commandDates{record: commandDate, effect: nextFrameDate}
+		dates := commandDates{record: commandDate, effect: nextFrameDate, request: pending.requestDate}
 		if pending.command.Action == CueStart {
 			dates.effect = p.selectStartDate(pending, header, startTime, now)
 		}
@@ -164,26 +166,29 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 			changed, err = cues.dropExpired(commandDate, commandDate).applyCommand(pending.command, dates)
 		}
 		if changed != nil {
-			err = p.checkOrder(cues, pending)
+			err = p.checkOrder(cues, pending, now)
 		}
 		if err == nil {
-			p.restatements.addCommand(pending.command, cues, header.CaptureDate)
+			p.recordUpdate(cues, pending, header.CaptureDate)
 		}
 		if changed != nil && err == nil {
 			cues, p.recentCues, isChanged = changed, p.recentCues.add(pending.command.ID), true
 		}
 		*pending.result = CueResult{IsDecided: true, Position: header.Position, Err: err}
 		if err == nil {
-			p.recordCommand(pending)
+			p.AddUsedCueID(pending.command.ID)
 			pending.result.Cues = []media.Cue{cues[cues.findNewest(pending.command.ID)]}
 		}
 	}
 	if p.pendingCues = nil; isChanged {
 		cues = cues.selectListed(previous)
 	}
+	if header.Kind != media.KindEnd {
+		return cues.markExpired(commandDate.Add(-expiryDelay))
+	}
 	cues = cues.markExpired(commandDate)
 	for index := range cues {
-		if header.Kind == media.KindEnd && cues[index].IsRunningAt(commandDate) {
+		if cues[index].IsRunningAt(commandDate) && !cues[index].Tracking.HasExpired {
 			cues = cues.endCue(index, media.CueBroadcastEnded, commandDates{record: commandDate, effect: commandDate})
 		}
 	}
@@ -195,7 +200,7 @@ func (p *Packager) selectStartDate(pending pendingCue, header *media.Header, sta
 	switch date := calculateCommandDate(header); {
 	case pending.markSession == nil:
 		// The bound applies if this node's clock is behind that of the dates, and no frame has shown that yet.
-		return selectLaterTime(pending.requestDate, date.Add(pending.requestTime.Sub(now)-maxDateLead).Truncate(time.Millisecond))
+		return selectLaterTime(pending.requestDate, date.Add(pending.arrival.latestTime.Sub(now)-maxDateLead).Truncate(time.Millisecond))
 	case pending.markSession == p.session && header.Kind == media.KindPart:
 		offset := min(max(pending.markTime-startTime, -maxMarkOffset), maxMarkOffset)
 		return addTicks(header.CaptureDate, offset).Truncate(time.Millisecond)

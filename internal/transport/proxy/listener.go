@@ -100,3 +100,6 @@ type proxiedConn struct {
 }
 
 func (c proxiedConn) RemoteAddr() net.Addr { return c.client }
+
+// NetConn returns the connection from the proxy.
+func (c proxiedConn) NetConn() net.Conn { return c.Conn }

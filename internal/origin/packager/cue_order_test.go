@@ -1,0 +1,166 @@
+package packager_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
+	"vaselka/internal/origin/packager"
+)
+
+// buildBid returns an update of the price that has arrived between minAge and maxAge ago.
+func buildBid(price int, minAge, maxAge time.Duration) packager.CueCommand {
+	command := buildUpdate(fmt.Sprint("PRICE=", price))
+	command.RequestID, command.RequestAge, command.AgeUncertainty = uint64(price), minAge, maxAge-minAge
+	return command
+}
+
+func buildSequencedBid(sequence int) packager.CueCommand {
+	command := buildBid(sequence, 0, 0)
+	command.Sequence = uint64(sequence)
+	return command
+}
+
+func queueCommands(t *testing.T, s *simulator, commands ...packager.CueCommand) (results []*packager.CueResult) {
+	for _, command := range commands {
+		result, err := s.packager.AddCueCommand(command, s.now)
+		require.NoError(t, err)
+		results = append(results, result)
+	}
+	return results
+}
+
+func TestUpdateTakesEffectOnlyIfItIsKnownToBeTheLaterOne(t *testing.T) {
+	const millisecond = time.Millisecond
+	// The applied update has arrived between 0 and 2 ms.
+	for name, test := range map[string]struct {
+		earliest, latest time.Duration
+		expected         error
+	}{
+		"later":                          {3 * millisecond, 100 * millisecond, nil},
+		"simultaneous":                   {-5 * millisecond, 5 * millisecond, nil},
+		"earlier":                        {-50 * millisecond, -millisecond, packager.ErrCueConflict},
+		"delayed for an unknown time":    {-100 * millisecond, 100 * millisecond, packager.ErrCueOrderUnknown},
+		"older than the writer's memory": {-time.Minute, 100 * millisecond, packager.ErrCueOrderUnknown},
+	} {
+		s := startSimulatorWithCue(t, "PRICE=1")
+		startTime := s.now.Add(-2 * millisecond)
+		require.NoError(t, decideCommand(t, s, buildBid(3, 0, 2*millisecond)).Err)
+		age := s.now.Sub(startTime)
+		require.ErrorIs(t, decideCommand(t, s, buildBid(2, age-test.latest, age-test.earliest)).Err, test.expected, name)
+		require.Equal(t, test.expected == nil, len(listCueEvents(s)) == 3, name)
+	}
+}
+
+func TestOneControlNodesClockOrdersItsUpdatesWhateverTheirAges(t *testing.T) {
+	s := startSimulatorWithCue(t, "PRICE=1")
+	buildNodeBid := func(price int) packager.CueCommand {
+		command, arrivalTime := buildBid(price, time.Duration(price)*time.Millisecond, 900*time.Millisecond), time.Duration(price)*time.Microsecond
+		command.NodeArrival = packager.NodeArrival{ClockID: 1, Earliest: arrivalTime, Latest: arrivalTime}
+		return command
+	}
+	queueCommands(t, s, buildNodeBid(5), buildNodeBid(2))
+	require.NoError(t, decideCommand(t, s, buildNodeBid(3)).Err)
+	require.ErrorIs(t, decideCommand(t, s, buildNodeBid(4)).Err, packager.ErrCueConflict)
+	require.NoError(t, decideCommand(t, s, buildNodeBid(6)).Err)
+	require.Equal(t, []string{"cue.started 1", "cue.updated 2", "cue.updated 3", "cue.updated 5", "cue.updated 6"}, listCueEvents(s))
+}
+
+func TestOvertakenUpdateOfAnEndedCueIsRefused(t *testing.T) {
+	s := startSimulatorWithCue(t, "PRICE=1")
+	decideCommand(t, s, buildBid(20, 0, 0))
+	decideCommand(t, s, sellOut)
+	require.ErrorIs(t, decideCommand(t, s, buildBid(10, time.Second, time.Second)).Err, packager.ErrCueNotRunning)
+}
+
+func TestUpdatePrecedesAnEndThatHasOvertakenIt(t *testing.T) {
+	s := startSimulatorWithCue(t, "PRICE=1")
+	queueCommands(t, s, sellOut)
+	require.NoError(t, decideCommand(t, s, buildBid(2, 50*time.Millisecond, 50*time.Millisecond)).Err)
+	require.Equal(t, []string{"cue.started 1", "cue.updated 2", "cue.ended sold-out 2"}, listCueEvents(s))
+}
+
+func TestSequenceOrdersUpdatesAndMakesThemSafeToRepeat(t *testing.T) {
+	s := startSimulatorWithCue(t, "PRICE=1")
+	queueCommands(t, s, buildSequencedBid(4))
+	require.True(t, s.packager.WouldAddCue(buildSequencedBid(2), s.now), "it must count towards the limits")
+	require.NoError(t, decideCommand(t, s, buildSequencedBid(2)).Err)
+	delayed := buildSequencedBid(5)
+	delayed.RequestAge = 500 * time.Millisecond
+	require.NoError(t, decideCommand(t, s, delayed).Err)
+	restated := buildSequencedBid(7)
+	restated.Attributes = delayed.Attributes
+	require.NoError(t, decideCommand(t, s, restated).Err)
+	s.takeOver()
+	require.Equal(t, "5", getPrice(decideCommand(t, s, buildSequencedBid(2)).Cues[0]))
+	for _, sequence := range []uint64{3, 6, 7} {
+		command := buildBid(99, 0, 0)
+		command.Sequence = sequence
+		require.ErrorIs(t, decideCommand(t, s, command).Err, packager.ErrCueConflict)
+	}
+	require.Equal(t, []string{"cue.started 1", "cue.updated 2", "cue.updated 4", "cue.updated 5", "cue.updated 5"}, listCueEvents(s))
+	abridged := media.AbridgeCues(s.lastRecord().Cues)
+	require.EqualValues(t, 7, abridged[len(abridged)-1].Tracking.Sequence)
+}
+
+func TestNewWriterTakesNoOrderFromARestatementThatPrecedesIt(t *testing.T) {
+	s := startSimulatorWithCue(t, "PRICE=1")
+	decideCommand(t, s, buildBid(9, 0, 0))
+	s.takeOver()
+	restated := buildBid(9, time.Second, time.Second)
+	restated.RequestID = 8
+	require.NoError(t, decideCommand(t, s, restated).Err)
+	require.ErrorIs(t, decideCommand(t, s, buildBid(5, time.Second, time.Second)).Err, packager.ErrCueOrderUnknown)
+}
+
+func TestChangeThatArrivesBeforeThePlannedEndTakesEffect(t *testing.T) {
+	for delayName, delay := range map[string]func(s *simulator){
+		"in transit":   func(s *simulator) { s.runFor(1500 * time.Millisecond) },
+		"stalled host": func(s *simulator) { s.isStalled = true; s.runFor(100 * time.Millisecond) },
+		"takeover":     func(s *simulator) { s.stallUplink(time.Second); s.takeOver(); s.runFor(500 * time.Millisecond) },
+	} {
+		for expected, command := range map[string]packager.CueCommand{
+			"[cue.started 1 cue.updated 2]":                     buildUpdate("DURATION=1h", "PRICE=2"),
+			"[cue.started 1 cue.updated 2 cue.ended expired 2]": buildUpdate("PRICE=2"),
+			"[cue.started 1 cue.ended sold-out 1]":              sellOut,
+		} {
+			s := startSimulatorWithCue(t, "DURATION=3", "PRICE=1")
+			endDate := s.lastRecord().Cues[0].PlannedEndDate()
+			s.runFor(endDate.Sub(s.now) - 150*time.Millisecond)
+			arrivalTime := s.now
+			delay(s)
+			command.RequestAge = s.now.Sub(arrivalTime)
+			result := decideCommand(t, s, command)
+			require.NoError(t, result.Err, delayName)
+			require.False(t, result.Cues[0].EffectiveEndDate().Before(result.Cues[0].StartDate), delayName)
+			require.Equal(t, len(command.Attributes) == 2, result.Cues[0].EffectiveEndDate().After(endDate), delayName)
+			s.isStalled = false
+			s.runFor(10 * time.Second)
+			require.Equal(t, expected, fmt.Sprint(listCueEvents(s)), delayName)
+		}
+	}
+}
+
+func TestEndAfterThePlannedOneLeavesTheCueExpired(t *testing.T) {
+	for _, delay := range []time.Duration{7 * time.Second, 12 * time.Second} { // Before and after the event of the expiry.
+		s := startSimulatorWithCue(t, "DURATION=6", "PRICE=1")
+		s.isStalled = true
+		s.runFor(delay)
+		require.Empty(t, decideCommand(t, s, sellOut).Cues[0].EndReason)
+		timely := buildUpdate("DURATION=1h")
+		timely.RequestAge = delay
+		require.ErrorIs(t, decideCommand(t, s, timely).Err, packager.ErrCueNotRunning)
+		require.Equal(t, []string{"cue.started 1", "cue.ended expired 1"}, listCueEvents(s))
+	}
+}
+
+func TestCueThatHasJustRunOutExpiresWithItsBroadcast(t *testing.T) {
+	s := startSimulatorWithCue(t, "DURATION=2", "PRICE=1")
+	s.runFor(2500 * time.Millisecond)
+	s.packager.End(s.now)
+	s.collectOutputs()
+	require.Equal(t, []string{"cue.started 1", "cue.ended expired 1"}, listCueEvents(s))
+}
