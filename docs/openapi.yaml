@@ -32,6 +32,7 @@ paths:
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/CreateChannelRequest" } } } }
       responses:
         "201": { description: The stream key, content: { application/json: { schema: { $ref: "#/components/schemas/IssuedKey" } } } }
+        "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/IssuedKey" } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}:
     parameters: [{ $ref: "#/components/parameters/Name" }]
@@ -61,7 +62,7 @@ paths:
     post:
       operationId: createKey
       summary: Add a stream key, or replace all keys with a new one
-      description: 409 if the channel would have more than 16 keys.
+      description: 409 if the channel would have more than 16 keys. After 202, repeat the request with the response's `stream_key`, which adds no second key.
       requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/CreateKeyRequest" } } } }
       responses:
         "201": { description: The stream key, content: { application/json: { schema: { $ref: "#/components/schemas/IssuedKey" } } } }
@@ -217,6 +218,7 @@ paths:
                 rung: { type: string, description: The highest by default }
       responses:
         "201": { description: The output, content: { application/json: { schema: { $ref: "#/components/schemas/Output" } } } }
+        "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/Output" } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/outputs/{id}:
     parameters: [{ $ref: "#/components/parameters/Name" }, { name: id, in: path, required: true, schema: { type: string } }]
@@ -234,12 +236,14 @@ paths:
         content: { application/json: { schema: { type: object, properties: { url: { type: string }, rung: { type: string, description: Empty for the highest } } } } }
       responses:
         "200": { description: The output, content: { application/json: { schema: { $ref: "#/components/schemas/Output" } } } }
+        "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/Output" } } } }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteOutput
       summary: Stop and remove an output
       responses:
         "204": { description: Its relay has stopped it }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/broadcasts:
     parameters: [{ $ref: "#/components/parameters/Name" }]
@@ -280,6 +284,7 @@ paths:
       description: 409 if it is held or has not ended.
       responses:
         "204": { description: "Deleted. An archiver removes the objects within half a minute." }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Error" }
   /v1/usage:
     get:
@@ -321,6 +326,7 @@ paths:
       description: It leaves the list, and a channel whose stores are all gone starts again. 409 while the node is registered.
       responses:
         "204": { description: Channels no longer wait for the node }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Error" }
   /v1/etcd/defragment:
     post:
@@ -370,6 +376,7 @@ paths:
                 force: { type: boolean, description: Revoke a shared certificate although running nodes use it }
       responses:
         "204": { description: "Every other node refuses the certificate, and has closed its connections" }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Error" }
   /v1/regions:
     get:
@@ -568,14 +575,14 @@ components:
       properties:
         id: { type: string, description: The broadcast_id of webhooks }
         start_date: { type: string, format: date-time }
-        end_date: { type: string, format: date-time, description: Null until the broadcast has ended }
-        end_reason: { type: string, enum: [requested, timed_out, interrupted], description: Null until then }
+        end_date: { type: [string, "null"], format: date-time, description: Null until the broadcast has ended }
+        end_reason: { type: [string, "null"], enum: [requested, timed_out, interrupted, null], description: Null until then }
         cues: { type: array, items: { $ref: "#/components/schemas/Cue" }, description: Each revision of each cue }
         broadcast_seconds: { type: number }
         viewer_seconds: { type: number }
         peak_viewer_count: { type: integer }
         transcoded_seconds: { type: number }
-        deal_reach: { type: number, description: "Estimated from the players' reports, and null without any" }
+        deal_reach: { type: [number, "null"], description: "Estimated from the players' reports, and null without any" }
         rungs: { type: array, items: { type: string }, description: Those of which the archive has media }
         missing_segment_count: { type: integer, description: "Segments that were broadcast, and are gaps in the recording" }
         held: { type: boolean }
@@ -606,7 +613,7 @@ components:
               viewer_seconds: { type: number }
               peak_viewer_count: { type: integer }
               transcoded_seconds: { type: number }
-              deal_reach: { type: number, description: "Estimated from the players' reports, and null without any" }
+              deal_reach: { type: [number, "null"], description: "Estimated from the players' reports, and null without any" }
         next_after: { type: string, description: Absent on the last page }
     ArchivedChannelList:
       type: object
@@ -772,7 +779,7 @@ components:
     CueAttributes:
       type: object
       description: >-
-        `end_text` is listed as `X-END-TEXT`. `duration` is in seconds or has units, as in `1m30s`; its default is 20 and its limit
+        `end_text` is listed as `X-END-TEXT`, and responses spell every name in lower case with underscores. `duration` is in seconds or has units, as in `1m30s`; its default is 20 and its limit
         24 h. The ID, names and values may have 2,048 bytes together.
       additionalProperties: { type: string }
     Cue:
@@ -783,7 +790,7 @@ components:
         start_date: { type: string, format: date-time, description: The capture date of the cue's first frame }
         update_date: { type: string, format: date-time, description: The same for a revision above 1 }
         end_date: { type: string, format: date-time, description: "The planned end, or the actual one if end_reason is set" }
-        end_reason: { type: string, enum: [sold-out, withdrawn, broadcast-ended, expired], description: "Only the webhook cue.ended has `expired`" }
+        end_reason: { type: string, enum: [sold-out, withdrawn, broadcast-ended, expired, updated], description: "Only the webhook cue.ended has `expired`, and only the history `updated`" }
         attributes: { $ref: "#/components/schemas/CueAttributes" }
         pending: { type: boolean, description: "Viewers get the change, but the loss of two stores would undo it" }
     CueList:
@@ -981,5 +988,5 @@ components:
         viewer_seconds: { type: number }
         peak_viewer_count: { type: integer }
         transcoded_seconds: { type: number }
-        deal_reach: { type: number, description: "Estimated from the players' reports, and null without any" }
+        deal_reach: { type: [number, "null"], description: "Estimated from the players' reports, and null without any" }
         time: { type: string, format: date-time }

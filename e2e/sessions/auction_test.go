@@ -3,9 +3,12 @@
 package sessions
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -23,6 +26,7 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/control/openapitest"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/node/launcher"
 )
@@ -45,9 +49,15 @@ type auctionCluster struct {
 
 func startAuctionCluster(t *testing.T) *auctionCluster {
 	c := &auctionCluster{events: map[string][]admin.Event{}, eventIDs: map[string]bool{}}
+	validator, err := openapitest.NewValidator("../../docs/openapi.yaml")
+	require.NoError(t, err)
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		var event admin.Event
-		err := json.NewDecoder(request.Body).Decode(&event)
+		body, err := io.ReadAll(request.Body)
+		if err == nil {
+			assert.NoError(t, validator.ValidateWebhook(body))
+			err = json.Unmarshal(body, &event)
+		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if err == nil && event.Cue != nil && !c.eventIDs[event.ID] {
@@ -63,7 +73,31 @@ func startAuctionCluster(t *testing.T) *auctionCluster {
 			}
 		},
 	})
+	c.Admin.HTTPClient.Transport = validatingTransport{t, validator, cmp.Or(c.Admin.HTTPClient.Transport, http.DefaultTransport)}
 	return c
+}
+
+// validatingTransport fails its test for a response that violates docs/openapi.yaml.
+type validatingTransport struct {
+	t         *testing.T
+	validator *openapitest.Validator
+	inner     http.RoundTripper
+}
+
+func (v validatingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := v.inner.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	assert.NoError(v.t, v.validator.ValidateResponse(request, response.StatusCode, body))
+	validated := *response
+	validated.Body = io.NopCloser(bytes.NewReader(body))
+	return &validated, nil
 }
 
 // startAuction starts a labelled show with tiny frames, and its cue "lot".
@@ -173,6 +207,15 @@ func TestAuctionKeepsEveryConfirmedBidThroughATakeover(t *testing.T) {
 	harness.WaitForText(t, page, "deals", "9999")
 	confirmed[9999] = 0
 	c.finishAuction(t, "shop", confirmed)
+	for _, path := range []string{"channels", "channels/shop", "channels/shop/broadcasts", "usage", "archive/channels", "nodes", "regions", "backup"} {
+		harness.WaitUntil(t, "a response to "+path, func() bool {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, c.Admin.URLs[0]+"/v1/"+path, nil)
+			require.NoError(t, err)
+			request.Header.Set("Authorization", "Bearer "+c.Admin.Token)
+			response, err := c.Admin.HTTPClient.Do(request)
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		})
+	}
 }
 
 //ci:extended no bid may be refused or late

@@ -13,7 +13,6 @@ import (
 	"reflect"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -239,10 +238,14 @@ func (a *API) authorizeAndHandle(request *http.Request, route route) (any, error
 }
 
 func (a *API) serveRoute(writer http.ResponseWriter, request *http.Request, route route) {
-	startedAt := time.Now()
+	if route.hasResponseDeadline() {
+		var cancel context.CancelFunc
+		request, cancel = withResponseDeadline(request)
+		defer cancel()
+	}
 	tokenName, _ := a.findToken(getBearerToken(request)) // The request may revoke its own token.
 	result, err := a.authorizeAndHandle(request, route)
-	result, err = a.confirmOutcome(request, route, startedAt, result, err)
+	result, err = a.confirmOutcome(request, route, result, err)
 	statusCode, loggedPath := route.statusCode, request.URL.Path
 	if _, hasNoBody := result.(noBody); admin.IsPending(err) && !hasNoBody {
 		statusCode = http.StatusAccepted

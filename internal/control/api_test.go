@@ -37,6 +37,7 @@ var testLadder = media.Ladder{{Name: "240p"}}
 
 // fixture is an API on a real etcd. It stands in for the origins.
 type fixture struct {
+	t *testing.T
 	*API
 	*origin.CueClient
 	etcd    *metadatatest.Etcd
@@ -51,7 +52,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{CueClient: origin.NewCueClient(wire.Dialer{}), etcd: metadatatest.StartEtcdInMemory(t), reports: map[string]*status.Report{}}
+	f := &fixture{t: t, CueClient: origin.NewCueClient(wire.Dialer{}), etcd: metadatatest.StartEtcdInMemory(t), reports: map[string]*status.Report{}}
 	etcd := f.etcd.NewClient(t)
 	f.API = NewAPI(Config{
 		AdminToken: testToken, ScopedTokens: NewScopedTokens(etcd), Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),
@@ -64,7 +65,7 @@ func newFixture(t *testing.T) *fixture {
 	for _, run := range []func(context.Context){f.Directory.Run, f.Roster.Run, f.Channels.Run, f.States.Run, f.ScopedTokens.Run, f.UsedCueIDs.Run, f.Pathways.Run, f.Outputs.Run, f.DrainedRegions.Run} {
 		metadatatest.RunInBackground(t, run)
 	}
-	f.client = newAdminClient(memnet.StartHTTPServer(t, f.API).URL)
+	f.client = newAdminClient(memnet.StartHTTPServer(t, f).URL)
 	return f
 }
 

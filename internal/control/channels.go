@@ -124,6 +124,9 @@ func issueKey(channelName, secret string) (admin.IssuedKey, metadata.StreamKey, 
 
 func (a *API) createKey(request *http.Request, body admin.CreateKeyRequest) (admin.IssuedKey, error) {
 	issued, key, err := issueKey(request.PathValue("name"), body.StreamKey)
+	if err == nil && body.StreamKey == "" && !body.RevokesOthers {
+		err = a.checkWitnesses(request.Context())
+	}
 	if err != nil {
 		return admin.IssuedKey{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"vaselka/internal/cluster/topology"
@@ -35,6 +36,12 @@ func newPendingError(format string, arguments ...any) error {
 func withResponseDeadline(request *http.Request) (*http.Request, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(request.Context(), confirmationTimeout-responseMargin)
 	return request.WithContext(ctx), cancel
+}
+
+// hasResponseDeadline reports whether the route is a change, and not one whose duration depends on the amount of data or on etcd's members.
+func (r route) hasResponseDeadline() bool {
+	isLong := slices.ContainsFunc([]string{"/restore", "/defragment", "/nodes/", "/broadcasts/"}, func(text string) bool { return strings.Contains(r.pattern, text) })
+	return !strings.HasPrefix(r.pattern, http.MethodGet) && !isLong
 }
 
 // stateCondition reports whether a log state in etcd includes a change that its writer has committed.

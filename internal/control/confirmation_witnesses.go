@@ -7,14 +7,12 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"vaselka/internal/control/admin"
 )
-
-// minWitnessTimeout remains for etcd's witnesses after a change that has used up confirmationTimeout, as a restore can.
-const minWitnessTimeout = time.Second
 
 // witnessRoundInterval is the least time between two confirmations for cues.
 const witnessRoundInterval = 20 * time.Millisecond
@@ -26,23 +24,26 @@ type EtcdMember interface {
 	RemoveOnlyPeer(ctx context.Context, name string) (isRemoved bool)
 }
 
+func (r route) changesEtcd() bool {
+	return !strings.HasPrefix(r.pattern, http.MethodGet) && !slices.Contains([]string{"tokens", "captions", "defragment"}, path.Base(r.pattern))
+}
+
 // confirmOutcome makes the outcome of a change pending until etcd's witnesses have stored it. That includes the 404 and 409
 // from which a repeated request learns that the first one has succeeded.
-func (a *API) confirmOutcome(request *http.Request, route route, startedAt time.Time, result any, err error) (any, error) {
-	isChange := request.Method != http.MethodGet && !slices.Contains([]string{"tokens", "captions", "defragment"}, path.Base(route.pattern)) // etcd stores none of those.
+func (a *API) confirmOutcome(request *http.Request, route route, result any, err error) (any, error) {
 	refusal, isRefusal := errors.AsType[*admin.Error](err)
 	isRepetition := isRefusal && (refusal.StatusCode == http.StatusConflict && route.statusCode == http.StatusCreated && route.scope != admin.ScopeCues ||
 		refusal.StatusCode == http.StatusNotFound && request.Method == http.MethodDelete)
-	if a.EtcdMember == nil || !isChange || err != nil && !isRepetition {
+	if a.EtcdMember == nil || !route.changesEtcd() || err != nil && !isRepetition {
 		return result, err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), max(minWitnessTimeout, confirmationTimeout-time.Since(startedAt)))
+	request, cancel := withResponseDeadline(request)
 	defer cancel()
 	confirmChanges := a.EtcdMember.ConfirmChanges
 	if route.scope == admin.ScopeCues {
 		confirmChanges = a.confirmCueChanges
 	}
-	cause := confirmChanges(ctx)
+	cause := confirmChanges(request.Context())
 	if cause == nil {
 		return result, err
 	}
@@ -51,6 +52,19 @@ func (a *API) confirmOutcome(request *http.Request, route route, startedAt time.
 		return pendingResult, newPendingError("the change is recorded, but %v", cause)
 	}
 	return nil, fmt.Errorf("the outcome is not confirmed: %w", cause)
+}
+
+// checkWitnesses returns nil if a change would be confirmed now. A request whose every repetition has another effect calls it first.
+func (a *API) checkWitnesses(ctx context.Context) error {
+	if a.EtcdMember == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout/2)
+	defer cancel()
+	if err := a.EtcdMember.ConfirmChanges(ctx); err != nil {
+		return fmt.Errorf("nothing was changed, because an earlier change is not confirmed: %w", err)
+	}
+	return nil
 }
 
 // witnessRounds lets the changes of cues share confirmations, of which each costs etcd's quorum two round trips.

@@ -82,7 +82,7 @@ func TestMissingHostIsAttributedToTheRecordedCause(t *testing.T) {
 			f.reports[name] = &status.Report{}
 		}
 		running, restarted := &status.Report{BootID: 1}, &status.Report{BootID: 2}
-		withHost := &status.Report{BootID: 1, Channels: map[string]status.Channel{"shop": {Ingest: &status.Ingest{}}}}
+		withHost := &status.Report{BootID: 1, Channels: map[string]status.Channel{"shop": {Ingest: &status.Ingest{Protocol: "rtmp"}}}}
 		for _, test := range []struct {
 			cause               media.SessionEndCause
 			hostNode, otherNode *status.Report

@@ -2,12 +2,15 @@ package control
 
 import (
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path"
 	"reflect"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,11 +19,27 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"vaselka/internal/control/admin"
+	"vaselka/internal/control/openapitest"
 )
 
+var loadValidator = sync.OnceValues(func() (*openapitest.Validator, error) { return openapitest.NewValidator("../../docs/openapi.yaml") })
+
+// ServeHTTP validates each response that any test gets from a fixture.
+func (f *fixture) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	response := httptest.NewRecorder()
+	f.API.ServeHTTP(response, request)
+	if validator, err := loadValidator(); assert.NoError(f.t, err) {
+		assert.NoError(f.t, validator.ValidateResponse(request, response.Code, response.Body.Bytes()))
+	}
+	maps.Copy(writer.Header(), response.Header())
+	writer.WriteHeader(response.Code)
+	_, _ = response.Body.WriteTo(writer) // It fails only if the client has left.
+}
+
 type schema struct {
-	Reference            string `yaml:"$ref"`
-	Type                 string
+	Reference string `yaml:"$ref"`
+	// Type is a name, or a list of a name and "null".
+	Type                 any
 	Properties           map[string]*schema
 	Items                *schema
 	AdditionalProperties *schema `yaml:"additionalProperties"`
@@ -67,6 +86,9 @@ func TestOpenAPIMatchesTheHandlers(t *testing.T) {
 		delete(operations, route.pattern)
 		response, isListed := operation.Responses[strconv.Itoa(route.statusCode)]
 		require.True(t, isListed, "%s does not document status %d", route.pattern, route.statusCode)
+		if _, canBePending := markPending(reflect.Zero(route.responseType).Interface()); canBePending && route.changesEtcd() {
+			assert.Contains(t, operation.Responses, "202", route.pattern)
+		}
 		document.checkMessage(t, route.pattern+" request", operation.RequestBody, route.requestType)
 		document.checkMessage(t, route.pattern+" response", response, route.responseType)
 	}
@@ -98,7 +120,8 @@ func (s specification) checkSchema(t *testing.T, location string, schema *schema
 		reflect.String: "string", reflect.Bool: "boolean", reflect.Int: "integer", reflect.Int64: "integer", reflect.Uint32: "integer", reflect.Uint64: "integer", reflect.Float64: "number",
 		reflect.Slice: "array", reflect.Map: "object", reflect.Struct: "object",
 	}
-	assert.Equal(t, typeNames[goType.Kind()], schema.Type, location)
+	typeName := typeNames[goType.Kind()]
+	assert.Contains(t, []any{typeName, []any{typeName, "null"}}, schema.Type, location)
 	switch goType.Kind() {
 	case reflect.Slice:
 		s.checkSchema(t, location+"[]", schema.Items, goType.Elem())

@@ -88,7 +88,13 @@ func (a *API) revokeBatch(channelName string, channelID uint64, batch []queuedRe
 	}
 	go func() {
 		if err == nil {
-			err = a.confirmRestriction(context.Background(), channelName)
+			deadline, hasDeadline := batch[0].ctx.Deadline() // The oldest request must learn that the change is recorded.
+			if !hasDeadline {
+				deadline = time.Now().Add(confirmationTimeout)
+			}
+			ctx, cancel := context.WithDeadline(context.Background(), deadline.Add(-responseMargin))
+			defer cancel()
+			err = a.confirmRestriction(ctx, channelName)
 		}
 		for _, queued := range batch {
 			queued.result <- err
