@@ -58,9 +58,17 @@ type Archive struct {
 	clock *writerClock
 }
 
-// Open returns the archive at a URL of objectstore.Open.
+// IdentityKey is the object by which nodes tell their store from an empty or another one.
+const IdentityKey = "v1/identity"
+
+// OpenStore returns the store of an archive at a URL of objectstore.Open. registry is nil on a node that only reads.
+func OpenStore(url string, registry objectstore.Registry) (*objectstore.SharedStore, error) {
+	return objectstore.OpenShared(url, objectstore.SharedConfig{IdentityKey: IdentityKey, LegacyPrefix: channelPrefix, Registry: registry})
+}
+
+// Open returns the archive in a store that a cluster has used.
 func Open(url string) (*Archive, error) {
-	store, err := objectstore.Open(url)
+	store, err := OpenStore(url, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +96,7 @@ func (a *Archive) ReadRecording(ctx context.Context, id RecordingID) (*Recording
 
 // CheckStore returns an error unless the store works and can hold recordings.
 func (a *Archive) CheckStore(ctx context.Context) error {
-	return objectstore.CheckConditionalWrites(ctx, a.store, "v1/probe")
+	return objectstore.CheckCapabilities(ctx, a.store, "v1/probes/")
 }
 
 // OpenMedia streams size bytes of a media object. Consecutive segments of a rung are adjacent in their object,

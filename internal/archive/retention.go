@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"vaselka/internal/archive/objectstore"
 	"vaselka/internal/cluster/metadata"
 )
 
@@ -81,6 +82,7 @@ func (r *Recording) expire() {
 // all media of an ended one. It returns the date of the next review, or zero if none is needed. now must not be after the true time,
 // and settings must have been read after now.
 func (r *Recording) ApplyRetention(ctx context.Context, settings metadata.RecordingSettings, now time.Time) (dueDate time.Time, err error) {
+	ctx = objectstore.WithReserve(ctx)
 	cutoffDate, thinningAge := now.Add(-settings.GetRetention()), time.Duration(settings.ThinningSeconds)*time.Second
 	for range maxStepCount {
 		// Garbage waits for the next step or review, so that most readers of the previous state have finished.
@@ -201,6 +203,11 @@ func (r *Recording) deleteObjects(ctx context.Context, objects []uint64) error {
 
 // deleteAllMedia deletes every object but the pages of cues, also those that a crash has left without a reference.
 func (r *Recording) deleteAllMedia(ctx context.Context) error {
+	if shared, isShared := r.archive.store.(*objectstore.SharedStore); isShared { // Earlier roots have the cues.
+		if err := shared.DeleteReplacedVersions(ctx, r.ID.getRootKey()); err != nil {
+			return err
+		}
+	}
 	var keys []string
 	prefix := r.ID.getObjectPrefix()
 	for entry, err := range r.archive.store.List(ctx, prefix, "") {

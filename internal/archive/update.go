@@ -25,7 +25,7 @@ var errUnchanged = errors.New("the recording needs no change")
 
 // ReadOrCreateRecording is ReadRecording, but returns an empty recording instead of ErrNotFound. Its first change stores it.
 func (a *Archive) ReadOrCreateRecording(ctx context.Context, id RecordingID) (*Recording, error) {
-	recording, err := a.ReadRecording(ctx, id)
+	recording, err := a.ReadRecording(objectstore.WithDurableRead(ctx), id)
 	if errors.Is(err, ErrNotFound) {
 		return &Recording{ID: id, archive: a}, nil
 	}

@@ -1,12 +1,17 @@
 package node
 
 import (
+	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/pflag"
 
 	"vaselka/internal/archive"
+	"vaselka/internal/archive/objectstore"
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/wait"
 )
 
 func (c *commonConfig) addArchiveFlag(flags *pflag.FlagSet, role topology.Role) {
@@ -16,12 +21,33 @@ func (c *commonConfig) addArchiveFlag(flags *pflag.FlagSet, role topology.Role) 
 }
 
 // openArchive leaves n.archive nil without --archive-url.
-func (n *Node) openArchive() (err error) {
+func (n *Node) openArchive() error {
 	if n.config.archiveURL == "" {
 		return nil
 	}
-	if n.archive, err = archive.Open(n.config.archiveURL); err != nil {
+	var registry objectstore.Registry
+	if n.self.Role == topology.RoleControl || n.self.Role == topology.RoleArchiver {
+		registry = metadata.NewStoreIdentities(n.etcd).SelectStore(n.config.archiveURL)
+	}
+	store, err := archive.OpenStore(n.config.archiveURL, registry)
+	if err != nil {
 		return fmt.Errorf("--archive-url: %w", err)
 	}
+	if n.archive = archive.New(store); registry != nil {
+		n.addTask(func(ctx context.Context) { n.establishStoreIdentity(ctx, store) })
+	}
 	return nil
+}
+
+// establishStoreIdentity retries until it has succeeded or ctx ends. A request that needs the identity earlier reports its absence.
+func (n *Node) establishStoreIdentity(ctx context.Context, store *objectstore.SharedStore) {
+	const retryInterval, attemptTimeout = time.Second, 10 * time.Second
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, retryInterval) {
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		err := store.EstablishIdentity(attemptContext)
+		if cancel(); err == nil {
+			return
+		}
+		n.logger.Debug("the store's identity will be established later", "error", err)
+	}
 }

@@ -15,6 +15,9 @@ import (
 // Open returns an empty archive in a temporary directory, and its URL.
 func Open(t testing.TB) (*archive.Archive, string) {
 	url := objectstore.FormatDirectoryURL(t.TempDir())
+	store, err := objectstore.Open(url)
+	require.NoError(t, err)
+	require.NoError(t, store.Put(t.Context(), archive.IdentityKey, []byte("test")))
 	opened, err := archive.Open(url)
 	require.NoError(t, err)
 	return opened, url

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -25,6 +26,8 @@ const maxIdleConnectionCount = 256
 type bucketStore struct {
 	client         minio.Core
 	bucket, prefix string
+	// isVersioned reports that a write has returned a version ID.
+	isVersioned atomic.Bool
 }
 
 // openBucket takes the endpoint and the region from the query, or else from the variables that AWS's own tools read.
@@ -72,12 +75,20 @@ func selectCredentials(source string) (*credentials.Credentials, error) {
 	return credentials.NewEnvAWS(), nil
 }
 
+// isMissingKey requires an error document, because the client reports any other 404 as NoSuchKey too.
+func isMissingKey(err error) bool {
+	response := minio.ToErrorResponse(err)
+	return response.Code == minio.NoSuchKey && response.XMLName.Local != ""
+}
+
 func (b *bucketStore) convertError(key string, err error) error {
 	switch response := minio.ToErrorResponse(err); {
 	case err == nil:
 		return nil
-	case response.Code == minio.NoSuchKey:
+	case isMissingKey(err):
 		err = ErrNotFound
+	case response.Code == minio.NoSuchKey:
+		err = errors.New("the endpoint answered 404 without an S3 error document, as a proxy does that has no server")
 	case response.StatusCode == http.StatusPreconditionFailed || response.Code == "ConditionalRequestConflict":
 		err = ErrConflict
 	}
@@ -106,7 +117,10 @@ func (b *bucketStore) OpenRange(ctx context.Context, key string, offset, size in
 // Put sends no digest, which would cost more CPU time than the rest of an archiver. Readers verify the index's checksums.
 func (b *bucketStore) Put(ctx context.Context, key string, slices ...[]byte) error {
 	body := append(net.Buffers(nil), slices...)
-	_, err := b.client.PutObject(ctx, b.bucket, b.prefix+key, &body, measureSize(slices), "", "", minio.PutObjectOptions{DisableContentSha256: true})
+	info, err := b.client.PutObject(ctx, b.bucket, b.prefix+key, &body, measureSize(slices), "", "", minio.PutObjectOptions{DisableContentSha256: true})
+	if info.VersionID != "" {
+		b.isVersioned.Store(true)
+	}
 	return b.convertError(key, err)
 }
 
@@ -118,7 +132,7 @@ func (b *bucketStore) CompareAndSwap(ctx context.Context, key string, expected V
 		options.SetMatchETag(string(expected))
 	}
 	info, err := b.client.PutObject(ctx, b.bucket, b.prefix+key, bytes.NewReader(data), int64(len(data)), "", "", options)
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	if isMissingKey(err) {
 		err = ErrConflict
 	}
 	return Version(info.ETag), b.convertError(key, err)
@@ -145,11 +159,22 @@ func (b *bucketStore) List(ctx context.Context, prefix, afterKey string) iter.Se
 	}
 }
 
-// Delete sends one request per 1,000 keys.
 func (b *bucketStore) Delete(ctx context.Context, keys ...string) error {
-	objects := make(chan minio.ObjectInfo, len(keys))
-	for _, key := range keys {
-		objects <- minio.ObjectInfo{Key: b.prefix + key}
+	if isDeleted, err := b.deleteVersions(ctx, keys, false); isDeleted || err != nil {
+		return err
+	}
+	objects := make([]minio.ObjectInfo, len(keys))
+	for index, key := range keys {
+		objects[index].Key = b.prefix + key
+	}
+	return b.removeObjects(ctx, objects)
+}
+
+// removeObjects sends one request per 1,000 objects.
+func (b *bucketStore) removeObjects(ctx context.Context, removed []minio.ObjectInfo) error {
+	objects := make(chan minio.ObjectInfo, len(removed))
+	for _, object := range removed {
+		objects <- object
 	}
 	close(objects)
 	var firstErr error

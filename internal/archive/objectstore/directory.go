@@ -13,17 +13,13 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
-	"time"
-
-	"github.com/cenkalti/backoff/v5"
 )
 
 const (
-	// lockFileName is the file that serializes the calls of CompareAndSwap in its directory.
-	lockFileName = ".lock"
 	// TemporaryPrefix starts the name of a file that is being written. List returns such files, so that their owner can delete those
 	// that a crash has left.
-	TemporaryPrefix = "~"
+	TemporaryPrefix    = "~"
+	ownTemporaryPrefix = TemporaryPrefix + "-"
 	// maxReservedSize is the free space that Put leaves, unless a tenth of the file system is less. Origins may share the disk.
 	maxReservedSize = 4 << 30
 	// maxUnreservedSize is that of the largest object that may use the reserved space, as those must that record a deletion.
@@ -32,6 +28,21 @@ const (
 
 // directoryStore has one file per object.
 type directoryStore struct{ root string }
+
+type (
+	reserveKey     struct{}
+	durableReadKey struct{}
+)
+
+// WithDurableRead makes Get return only durable content, so that its caller may drop its own copy. A file is visible before its writer's sync.
+func WithDurableRead(ctx context.Context) context.Context {
+	return context.WithValue(ctx, durableReadKey{}, true)
+}
+
+// WithReserve lets a Put use the space that a directory otherwise leaves free. It is for writes that free more than they take.
+func WithReserve(ctx context.Context) context.Context {
+	return context.WithValue(ctx, reserveKey{}, true)
+}
 
 func (d *directoryStore) getPath(key string) string { return filepath.Join(d.root, key) }
 
@@ -44,7 +55,18 @@ func convertFileError(err error) error {
 
 func hashContent(data []byte) Version { return Version(fmt.Sprintf("%x", sha256.Sum256(data))) }
 
-func (d *directoryStore) Get(_ context.Context, key string) ([]byte, Version, error) {
+func (d *directoryStore) Get(ctx context.Context, key string) ([]byte, Version, error) {
+	data, version, err := d.readFile(key)
+	if err == nil && ctx.Value(durableReadKey{}) != nil {
+		// A read-only file system has nothing to sync.
+		if err = syncDirectory(filepath.Dir(d.getPath(key))); errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+			err = nil
+		}
+	}
+	return data, version, err
+}
+
+func (d *directoryStore) readFile(key string) ([]byte, Version, error) {
 	data, err := os.ReadFile(d.getPath(key))
 	if err != nil {
 		return nil, "", convertFileError(err)
@@ -63,57 +85,36 @@ func (d *directoryStore) OpenRange(_ context.Context, key string, offset, size i
 	}{io.NewSectionReader(file, offset, size), file}, nil
 }
 
-func (d *directoryStore) Put(_ context.Context, key string, slices ...[]byte) error {
+func (d *directoryStore) Put(ctx context.Context, key string, slices ...[]byte) error {
 	path := d.getPath(key)
 	var usage syscall.Statfs_t
-	if size := measureSize(slices); size > maxUnreservedSize && syscall.Statfs(d.root, &usage) == nil { // A write reports any other failure.
+	if size := measureSize(slices); size > maxUnreservedSize && ctx.Value(reserveKey{}) == nil && syscall.Statfs(d.root, &usage) == nil { // A write reports any other failure.
 		blockSize := uint64(usage.Bsize)
 		if reservedSize := min(usage.Blocks*blockSize/10, maxReservedSize); usage.Bavail*blockSize < reservedSize+uint64(size) {
 			return fmt.Errorf("write %s: the last %d MiB are left to others: %w", path, reservedSize>>20, syscall.ENOSPC)
 		}
 	}
-	return writeAtomically(path, slices, func(temporaryPath string) error { return os.Rename(temporaryPath, path) })
+	return d.writeAtomically(path, slices, func(temporaryPath string) error { return os.Rename(temporaryPath, path) })
 }
 
-func (d *directoryStore) CompareAndSwap(ctx context.Context, key string, expected Version, data []byte) (Version, error) {
-	path := d.getPath(key)
-	return hashContent(data), writeAtomically(path, [][]byte{data}, func(temporaryPath string) error {
-		lock, err := acquireLock(ctx, filepath.Join(filepath.Dir(path), lockFileName))
-		if err != nil {
-			return err
-		}
-		defer lock.Close()
-		if _, actual, err := d.Get(ctx, key); err != nil && !errors.Is(err, ErrNotFound) {
-			return err
-		} else if actual != expected {
-			return fmt.Errorf("%w: %s", ErrConflict, key)
-		}
-		return os.Rename(temporaryPath, path)
-	})
-}
-
-// acquireLock returns the locked file. It polls, because a blocking flock ignores ctx.
-func acquireLock(ctx context.Context, path string) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o640)
+// getDirectoryMode lets the group write if it may write the root, whatever the umask, because each role can have its own user.
+func (d *directoryStore) getDirectoryMode() fs.FileMode {
+	info, err := os.Stat(d.root)
 	if err != nil {
-		return nil, err
+		return 0o750
 	}
-	tryLock := func() (struct{}, error) {
-		return struct{}{}, syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	}
-	if _, err := backoff.Retry(ctx, tryLock, backoff.WithBackOff(backoff.NewConstantBackOff(2*time.Millisecond))); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
-	}
-	return file, nil
+	return 0o750 | info.Mode()&(0o020|fs.ModeSetgid)
 }
+
+func (d *directoryStore) getFileMode() fs.FileMode { return d.getDirectoryMode() & 0o660 }
 
 // writeAtomically syncs a temporary file, has rename move it to path, and syncs the directory.
-func writeAtomically(path string, slices [][]byte, rename func(temporaryPath string) error) error {
+func (d *directoryStore) writeAtomically(path string, slices [][]byte, rename func(temporaryPath string) error) error {
 	directory := filepath.Dir(path)
-	if err := createDirectory(directory); err != nil {
+	if err := d.createDirectory(directory); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(directory, TemporaryPrefix)
+	file, err := os.CreateTemp(directory, ownTemporaryPrefix)
 	if err != nil {
 		return err
 	}
@@ -121,27 +122,36 @@ func writeAtomically(path string, slices [][]byte, rename func(temporaryPath str
 	for _, slice := range slices {
 		_, _ = writer.Write(slice) // Flush returns the error.
 	}
-	if err = errors.Join(writer.Flush(), file.Chmod(0o640), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(writer.Flush(), file.Chmod(d.getFileMode()), file.Sync(), file.Close()); err == nil {
 		err = rename(file.Name())
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+		_ = os.Remove(file.Name()) // rename may have moved it.
+		return err
 	}
 	return syncDirectory(directory)
 }
 
-// createDirectory is os.MkdirAll, and also syncs the parent of each new directory.
-func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+// createDirectory is os.MkdirAll, and also syncs the parent of each new directory. It sets the mode of an existing one too, which a
+// crash or an earlier release can have left without the group's write permission.
+func (d *directoryStore) createDirectory(path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := d.createDirectory(filepath.Dir(path)); err != nil {
+			return err
+		}
+		if err := os.Mkdir(path, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		if err := syncDirectory(filepath.Dir(path)); err != nil {
+			return err
+		}
+		info, err = os.Stat(path)
 	}
-	if err := createDirectory(filepath.Dir(path)); err != nil {
-		return err
+	if mode := d.getDirectoryMode(); err == nil && mode&^info.Mode()&0o020 != 0 {
+		_ = os.Chmod(path, info.Mode()|mode) // Only its owner can.
 	}
-	if err := os.Mkdir(path, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return syncDirectory(filepath.Dir(path))
+	return err
 }
 
 func syncDirectory(path string) error {

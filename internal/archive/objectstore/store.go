@@ -9,7 +9,10 @@ import (
 	"iter"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -66,14 +69,39 @@ func FormatDirectoryURL(directory string) string {
 	return (&url.URL{Scheme: "file", Path: directory}).String()
 }
 
-// CheckConditionalWrites returns an error if the store fails, or ignores the condition of CompareAndSwap, as some S3 servers do.
-// It overwrites the object at key.
-func CheckConditionalWrites(ctx context.Context, store Store, key string) error {
-	if err := store.Put(ctx, key, []byte("probe")); err != nil {
+// CheckCapabilities returns an error if the store fails, ignores the condition of CompareAndSwap or lists in another order, as some S3
+// servers do. It leaves objects below prefix, and writes each only once, because some servers limit the rate of writes to a key.
+func CheckCapabilities(ctx context.Context, store Store, prefix string) error {
+	const probeCount = 8 // A random order passes once in 40,320 times.
+	listKeys := func() (keys []string, _ error) {
+		for entry, err := range store.List(ctx, prefix, "") {
+			if err != nil {
+				return nil, err
+			}
+			keys = append(keys, entry.Key)
+		}
+		return keys, nil
+	}
+	keys, err := listKeys()
+	if err != nil {
 		return err
 	}
+	var writes errgroup.Group
+	for index := range probeCount {
+		if key := fmt.Sprint(prefix, index); !slices.Contains(keys, key) {
+			writes.Go(func() error { return store.Put(ctx, key, []byte("probe")) })
+		}
+	}
+	if err = writes.Wait(); err == nil {
+		keys, err = listKeys()
+	}
+	if err != nil {
+		return err
+	} else if !slices.IsSorted(keys) {
+		return fmt.Errorf("the store lists %q, expected keys in ascending order, which an S3 directory bucket does not give", keys)
+	}
 	for _, wrongVersion := range []Version{"", "00000000000000000000000000000000"} {
-		if _, err := store.CompareAndSwap(ctx, key, wrongVersion, []byte("probe")); err == nil {
+		if _, err := store.CompareAndSwap(ctx, prefix+"0", wrongVersion, []byte("probe")); err == nil {
 			return errors.New("the store ignores If-Match or If-None-Match in a PUT, expected support for conditional writes")
 		} else if !errors.Is(err, ErrConflict) {
 			return err

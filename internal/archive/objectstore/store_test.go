@@ -2,8 +2,14 @@ package objectstore_test
 
 import (
 	"context"
+	"errors"
+	"iter"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,7 +34,7 @@ func (s unconditionalStore) CompareAndSwap(ctx context.Context, key string, _ ob
 }
 
 func TestStoreThatIgnoresConditionsIsRefused(t *testing.T) {
-	require.ErrorContains(t, objectstore.CheckConditionalWrites(t.Context(), unconditionalStore{archivetest.NewMemoryStore()}, "probe"), "ignores If-Match")
+	require.ErrorContains(t, objectstore.CheckCapabilities(t.Context(), unconditionalStore{archivetest.NewMemoryStore()}, "probes/"), "ignores If-Match")
 }
 
 func TestInvalidURLsNameTheCause(t *testing.T) {
@@ -48,4 +54,61 @@ func TestInvalidURLsNameTheCause(t *testing.T) {
 		require.ErrorContains(t, err, expected, url)
 		require.NotContains(t, err.Error(), "secret")
 	}
+}
+
+type descendingStore struct{ objectstore.Store }
+
+func (s descendingStore) List(ctx context.Context, prefix, afterKey string) iter.Seq2[objectstore.Entry, error] {
+	return func(yield func(objectstore.Entry, error) bool) {
+		var entries []objectstore.Entry
+		for entry := range s.Store.List(ctx, prefix, afterKey) {
+			entries = append(entries, entry)
+		}
+		for _, entry := range slices.Backward(entries) {
+			if !yield(entry, nil) {
+				return
+			}
+		}
+	}
+}
+
+func TestStoreThatListsInAnotherOrderIsRefused(t *testing.T) {
+	require.ErrorContains(t, objectstore.CheckCapabilities(t.Context(), descendingStore{archivetest.NewMemoryStore()}, "probes/"), "ascending order")
+}
+
+// rateLimitedStore refuses a write within a second of the key's last change.
+type rateLimitedStore struct {
+	objectstore.Store
+	writeTimes *sync.Map
+}
+
+func (s rateLimitedStore) checkRate(key string) error {
+	if writeTime, isWritten := s.writeTimes.Load(key); isWritten && time.Since(writeTime.(time.Time)) < time.Second {
+		return errors.New("too many requests")
+	}
+	return nil
+}
+
+func (s rateLimitedStore) Put(ctx context.Context, key string, content ...[]byte) error {
+	if err := s.checkRate(key); err != nil {
+		return err
+	}
+	s.writeTimes.Store(key, time.Now())
+	return s.Store.Put(ctx, key, content...)
+}
+
+func (s rateLimitedStore) CompareAndSwap(ctx context.Context, key string, expected objectstore.Version, data []byte) (objectstore.Version, error) {
+	if err := s.checkRate(key); err != nil {
+		return "", err
+	}
+	return s.Store.CompareAndSwap(ctx, key, expected, data)
+}
+
+func TestRepeatedCheckPassesWithALimitOnWritesToAKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := rateLimitedStore{archivetest.NewMemoryStore(), new(sync.Map)}
+		require.Error(t, objectstore.CheckCapabilities(t.Context(), store, "probes/"))
+		time.Sleep(time.Second)
+		require.NoError(t, objectstore.CheckCapabilities(t.Context(), store, "probes/"))
+	})
 }

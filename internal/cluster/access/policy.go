@@ -52,7 +52,7 @@ var policy = map[topology.Role]struct {
 		services{"status": {edge}, "thumbnails": {ingest}},
 	},
 	archiver: {
-		metadata.Permissions{ReadTables: []string{"nodes", "regions", "roster/origin", "broadcasts", "channels"}},
+		metadata.Permissions{ReadTables: []string{"nodes", "regions", "roster/origin", "broadcasts", "channels"}, WriteTables: []string{"store-identities"}},
 		services{"fanout-media": {origin}, "fanout-barrier": {origin}, "origin-spool": {origin}, "status": {edge, router}},
 	},
 }

@@ -17,7 +17,7 @@ import (
 // CheckStore requires of an empty store what the archive relies on.
 func CheckStore(t *testing.T, store objectstore.Store) {
 	ctx := t.Context()
-	require.NoError(t, objectstore.CheckConditionalWrites(ctx, store, "probe"))
+	require.NoError(t, objectstore.CheckCapabilities(ctx, store, "probes/"))
 	_, _, err := store.Get(ctx, "a/1")
 	require.ErrorIs(t, err, objectstore.ErrNotFound)
 	_, err = store.OpenRange(ctx, "a/1", 0, 1)

@@ -1,0 +1,72 @@
+package objectstore_test
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/archive/objectstore"
+)
+
+func openDirectory(t *testing.T, directory string) objectstore.Store {
+	store, err := objectstore.Open(objectstore.FormatDirectoryURL(directory))
+	require.NoError(t, err)
+	return store
+}
+
+func TestPausedLockHolderNeitherBlocksNorOverwrites(t *testing.T) {
+	directory := t.TempDir()
+	store := openDirectory(t, directory)
+	version, err := store.CompareAndSwap(t.Context(), "root", "", []byte("0"))
+	require.NoError(t, err)
+	lock, err := os.Open(directory + "/.lock")
+	require.NoError(t, err)
+	defer lock.Close()
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	pausedPaths := []string{directory + "/.candidates/root~-1", directory + "/~1"}
+	for _, path := range pausedPaths {
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+	}
+
+	var swaps sync.WaitGroup
+	var successCount atomic.Int64
+	for successCount.Load() == 0 && !t.Failed() { // Concurrent calls without the lock can all conflict.
+		for index := range byte(8) {
+			swaps.Go(func() {
+				if _, err := store.CompareAndSwap(t.Context(), "root", version, []byte{index}); err == nil {
+					successCount.Add(1)
+				} else {
+					assert.ErrorIs(t, err, objectstore.ErrConflict)
+				}
+			})
+		}
+		swaps.Wait()
+	}
+	require.EqualValues(t, 1, successCount.Load())
+	for _, path := range pausedPaths {
+		require.NoFileExists(t, path)
+	}
+}
+
+func TestGroupThatMayWriteTheRootMayWriteEverything(t *testing.T) {
+	for _, groupMode := range []fs.FileMode{0, 0o020} {
+		directory := t.TempDir()
+		require.NoError(t, errors.Join(os.Chmod(directory, 0o750|groupMode), os.Mkdir(directory+"/old", 0o750)))
+		for _, key := range []string{"a/b/1", "old/1"} {
+			_, err := openDirectory(t, directory).CompareAndSwap(t.Context(), key, "", nil)
+			require.NoError(t, err)
+		}
+		require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+			require.Equal(t, groupMode, info.Mode()&0o027, path)
+			return err
+		}))
+	}
+}

@@ -1,0 +1,212 @@
+package objectstore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+	"sync/atomic"
+)
+
+// Registry keeps a store's identity outside the store.
+type Registry interface {
+	// ReadIdentity returns "" if none is registered.
+	ReadIdentity(ctx context.Context) (string, error)
+	// RegisterIdentity returns the identity that is registered afterwards, which is another one after a concurrent call.
+	RegisterIdentity(ctx context.Context, identity string) (string, error)
+	// CheckCreation returns an error while the registry may lack the identity of a store that exists.
+	CheckCreation(ctx context.Context) error
+}
+
+// SharedConfig describes a SharedStore.
+type SharedConfig struct {
+	// IdentityKey is the object that has the identity. A store from before identities has objects below LegacyPrefix instead.
+	IdentityKey, LegacyPrefix string
+	// Registry is nil on a node that only reads.
+	Registry Registry
+}
+
+// SharedStore is a Store on other machines, in whose place an empty mount point or another bucket can appear. It reports an absence only
+// if the store has the expected identity, which is the registered one or else the first that it has seen. Every call returns when its
+// context ends.
+type SharedStore struct {
+	SharedConfig
+	store Store
+	// verifiesAll is set for a directory, which accepts any write whatever is mounted, and where a verification is cheap.
+	verifiesAll      bool
+	expectedIdentity atomic.Pointer[string]
+}
+
+// OpenShared is Open for a SharedStore.
+func OpenShared(rawURL string, config SharedConfig) (*SharedStore, error) {
+	store, err := Open(rawURL)
+	if err != nil {
+		return nil, err
+	}
+	directory, isDirectory := store.(*directoryStore)
+	if isDirectory {
+		store = newInterruptibleStore(directory)
+	}
+	return &SharedStore{SharedConfig: config, store: store, verifiesAll: isDirectory}, nil
+}
+
+// readIdentity returns "" if the store has none.
+func (s *SharedStore) readIdentity(ctx context.Context) (string, error) {
+	data, _, err := s.store.Get(context.WithValue(ctx, durableReadKey{}, nil), s.IdentityKey)
+	if errors.Is(err, ErrNotFound) {
+		return "", nil
+	}
+	return strings.TrimSpace(string(data)), err
+}
+
+func (s *SharedStore) hasLegacyObjects(ctx context.Context) bool {
+	for _, err := range s.store.List(ctx, s.LegacyPrefix, "") {
+		return err == nil
+	}
+	return false
+}
+
+// EstablishIdentity makes the registered identity the expected one. If there is none, it registers the store's, which it may create.
+func (s *SharedStore) EstablishIdentity(ctx context.Context) error {
+	identity, err := s.Registry.ReadIdentity(ctx)
+	if err == nil && identity == "" {
+		if identity, err = s.readOrCreateIdentity(ctx); err == nil {
+			identity, err = s.Registry.RegisterIdentity(ctx, identity)
+		}
+	}
+	if err == nil {
+		s.expectedIdentity.Store(&identity)
+	}
+	return err
+}
+
+func (s *SharedStore) readOrCreateIdentity(ctx context.Context) (string, error) {
+	if expected := s.expectedIdentity.Load(); expected != nil {
+		return *expected, nil
+	}
+	identity, err := s.readIdentity(ctx)
+	if err != nil || identity != "" {
+		return identity, err
+	}
+	if err := s.Registry.CheckCreation(ctx); err != nil && !s.hasLegacyObjects(ctx) {
+		return "", err
+	}
+	identity = rand.Text()
+	if _, err = s.store.CompareAndSwap(ctx, s.IdentityKey, "", []byte(identity+"\n")); errors.Is(err, ErrConflict) {
+		if identity, err = s.readIdentity(ctx); err == nil && identity == "" {
+			err = fmt.Errorf("%s is empty, expected an identity", s.IdentityKey)
+		}
+	}
+	return identity, err
+}
+
+// verifyIdentity returns an error, which never wraps ErrNotFound or ErrConflict, unless the store is the expected one.
+func (s *SharedStore) verifyIdentity(ctx context.Context) error {
+	actual, err := s.readIdentity(ctx)
+	if err != nil {
+		return err
+	}
+	if actual != "" {
+		s.expectedIdentity.CompareAndSwap(nil, &actual)
+	}
+	switch expected := s.expectedIdentity.Load(); {
+	case expected != nil && actual == *expected:
+		return nil
+	case expected != nil:
+		return fmt.Errorf("the store is absent or another one: %s has %.40q, expected %q; write that into it only to replace a lost store", s.IdentityKey, actual, *expected)
+	case s.Registry != nil:
+		if err = s.EstablishIdentity(ctx); err == nil {
+			return s.verifyIdentity(ctx)
+		}
+	}
+	if s.hasLegacyObjects(ctx) {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("the store is absent, or no control node or archiver has used it yet: it has no %s", s.IdentityKey), err)
+}
+
+// verifyResult returns err, unless that or a success may be due to another store.
+func (s *SharedStore) verifyResult(ctx context.Context, err error) error {
+	if errors.Is(err, ErrNotFound) || s.verifiesAll && (err == nil || errors.Is(err, ErrConflict)) {
+		if identityErr := s.verifyIdentity(ctx); identityErr != nil {
+			return identityErr
+		}
+	}
+	return err
+}
+
+// Get implements Store.
+func (s *SharedStore) Get(ctx context.Context, key string) ([]byte, Version, error) {
+	data, version, err := s.store.Get(ctx, key)
+	if err = s.verifyResult(ctx, err); err != nil {
+		return nil, "", err
+	}
+	return data, version, nil
+}
+
+// OpenRange implements Store.
+func (s *SharedStore) OpenRange(ctx context.Context, key string, offset, size int64) (io.ReadCloser, error) {
+	body, err := s.store.OpenRange(ctx, key, offset, size)
+	if err != nil {
+		return nil, s.verifyResult(ctx, err)
+	}
+	return body, nil
+}
+
+// runWrite verifies the identity first, so that a mount point stays empty, and afterwards, because the store may have left meanwhile.
+func (s *SharedStore) runWrite(ctx context.Context, isVerifiedFirst bool, write func() error) error {
+	if s.verifiesAll || isVerifiedFirst {
+		if err := s.verifyIdentity(ctx); err != nil {
+			return err
+		}
+	}
+	return s.verifyResult(ctx, write())
+}
+
+// Put implements Store.
+func (s *SharedStore) Put(ctx context.Context, key string, slices ...[]byte) error {
+	return s.runWrite(ctx, false, func() error { return s.store.Put(ctx, key, slices...) })
+}
+
+// CompareAndSwap implements Store. In a bucket, an expected version is proof enough of the identity.
+func (s *SharedStore) CompareAndSwap(ctx context.Context, key string, expected Version, data []byte) (version Version, err error) {
+	err = s.runWrite(ctx, expected == "", func() (err error) {
+		version, err = s.store.CompareAndSwap(ctx, key, expected, data)
+		return err
+	})
+	return version, err
+}
+
+// List implements Store. Only the end of a listing reports an absence.
+func (s *SharedStore) List(ctx context.Context, prefix, afterKey string) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for entry, err := range s.store.List(ctx, prefix, afterKey) {
+			if !yield(entry, err) || err != nil {
+				return
+			}
+		}
+		if err := s.verifyIdentity(ctx); err != nil {
+			yield(Entry{}, err)
+		}
+	}
+}
+
+// Delete implements Store.
+func (s *SharedStore) Delete(ctx context.Context, keys ...string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	return s.runWrite(ctx, true, func() error { return s.store.Delete(ctx, keys...) })
+}
+
+// DeleteReplacedVersions deletes what a versioned bucket has kept of the earlier contents of key.
+func (s *SharedStore) DeleteReplacedVersions(ctx context.Context, key string) error {
+	if bucket, isBucket := s.store.(*bucketStore); isBucket {
+		_, err := bucket.deleteVersions(ctx, []string{key}, true)
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package objectstore_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/archive/objectstore"
+	"vaselka/internal/archive/objectstore/storetest"
+)
+
+type testRegistry struct {
+	identity    string
+	creationErr error
+}
+
+func (r *testRegistry) ReadIdentity(context.Context) (string, error) { return r.identity, nil }
+
+func (r *testRegistry) CheckCreation(context.Context) error { return r.creationErr }
+
+func (r *testRegistry) RegisterIdentity(_ context.Context, identity string) (string, error) {
+	r.identity = identity
+	return identity, nil
+}
+
+func openShared(t *testing.T, directory string, registry objectstore.Registry) *objectstore.SharedStore {
+	store, err := objectstore.OpenShared(objectstore.FormatDirectoryURL(directory), objectstore.SharedConfig{IdentityKey: "identity", LegacyPrefix: "old/", Registry: registry})
+	require.NoError(t, err)
+	return store
+}
+
+// requireUnavailable checks that every call fails, and that none reports an absence or a conflict.
+func requireUnavailable(t *testing.T, store objectstore.Store) {
+	t.Helper()
+	ctx := t.Context()
+	_, _, getErr := store.Get(ctx, "a/1")
+	_, rangeErr := store.OpenRange(ctx, "a/1", 0, 1)
+	_, creationErr := store.CompareAndSwap(ctx, "a/2", "", nil)
+	_, swapErr := store.CompareAndSwap(ctx, "a/1", "0123", nil)
+	var listErr error
+	for _, err := range store.List(ctx, "a/", "") {
+		listErr = err
+	}
+	for index, err := range []error{getErr, rangeErr, creationErr, swapErr, listErr, store.Put(ctx, "a/3"), store.Delete(ctx, "a/1")} {
+		require.Error(t, err, index)
+		require.NotErrorIs(t, err, objectstore.ErrNotFound, index)
+		require.NotErrorIs(t, err, objectstore.ErrConflict, index)
+	}
+}
+
+func TestSharedDirectory(t *testing.T) {
+	storetest.CheckStore(t, openShared(t, t.TempDir(), new(testRegistry)))
+}
+
+func TestAbsentOrOtherDirectoryIsUnavailable(t *testing.T) {
+	directory, registry := filepath.Join(t.TempDir(), "store"), new(testRegistry)
+	writer, reader := openShared(t, directory, registry), openShared(t, directory, nil)
+	require.NoError(t, writer.Put(t.Context(), "a/1", []byte("x")))
+	_, _, err := reader.Get(t.Context(), "a/2")
+	require.ErrorIs(t, err, objectstore.ErrNotFound)
+
+	require.NoError(t, os.Rename(directory, directory+"-unmounted"))
+	for _, store := range []objectstore.Store{writer, reader, openShared(t, directory, registry), openShared(t, directory, nil)} {
+		requireUnavailable(t, store)
+	}
+	require.NoDirExists(t, directory)
+
+	require.NoError(t, openShared(t, directory, new(testRegistry)).Put(t.Context(), "old/1"))
+	restarted := openShared(t, directory, registry)
+	require.NoError(t, restarted.EstablishIdentity(t.Context()))
+	for _, store := range []objectstore.Store{writer, reader, restarted} {
+		requireUnavailable(t, store)
+	}
+
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+"-unmounted", directory)))
+	for _, store := range []objectstore.Store{writer, reader, restarted} {
+		_, _, err = store.Get(t.Context(), "a/1")
+		require.NoError(t, err)
+	}
+}
+
+func TestStoreOfAnEarlierReleaseWorksAndGetsAnIdentity(t *testing.T) {
+	directory, registry := t.TempDir(), &testRegistry{creationErr: errors.New("a restore may follow")}
+	requireUnavailable(t, openShared(t, directory, registry))
+	require.NoError(t, errors.Join(os.Mkdir(directory+"/old", 0o700), os.WriteFile(directory+"/old/1", nil, 0o600)))
+	_, _, err := openShared(t, directory, nil).Get(t.Context(), "a/1")
+	require.ErrorIs(t, err, objectstore.ErrNotFound)
+	require.NoError(t, openShared(t, directory, registry).EstablishIdentity(t.Context()))
+	data, err := os.ReadFile(directory + "/identity")
+	require.NoError(t, err)
+	require.Equal(t, registry.identity+"\n", string(data))
+}
+
+func openTestBucket(t *testing.T, handler http.Handler) objectstore.Store {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	store, err := objectstore.Open("s3://bucket?region=test&endpoint=" + server.URL)
+	require.NoError(t, err)
+	return store
+}
+
+func TestPlainNotFoundOfAProxyIsNoAbsence(t *testing.T) {
+	requireUnavailable(t, openTestBucket(t, http.NotFoundHandler()))
+}
+
+func TestCallOfAHungDirectoryEndsWithItsContext(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, syscall.Mkfifo(directory+"/identity", 0o600)) // Opening it blocks until it has a writer.
+	store := openShared(t, directory, nil)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, _, err := store.Get(ctx, "a/1")
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.ErrorIs(t, store.Put(ctx, "a/1"), context.DeadlineExceeded)
+	writer, err := os.OpenFile(directory+"/identity", os.O_RDWR, 0)
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+}

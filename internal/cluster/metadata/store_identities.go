@@ -1,0 +1,51 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"strings"
+)
+
+// StoreIdentities has the identity of each store of recordings that the cluster has used, by the hash of its URL.
+type StoreIdentities struct {
+	*Table[string]
+}
+
+// NewStoreIdentities returns the table, which needs no cache.
+func NewStoreIdentities(client *Client) StoreIdentities {
+	return StoreIdentities{NewTable[string](client, "store-identities")}
+}
+
+// StoreRegistry is the entry of one store.
+type StoreRegistry struct {
+	table StoreIdentities
+	key   string
+}
+
+// SelectStore returns the entry of the store at url.
+func (s StoreIdentities) SelectStore(url string) StoreRegistry {
+	return StoreRegistry{s, hashSecret(strings.TrimRight(url, "/"))}
+}
+
+// ReadIdentity returns "" if the store has no entry.
+func (r StoreRegistry) ReadIdentity(ctx context.Context) (string, error) {
+	entry, err := r.table.Get(ctx, r.key)
+	return entry.Value, err
+}
+
+// RegisterIdentity creates the entry unless it exists, and returns its value.
+func (r StoreRegistry) RegisterIdentity(ctx context.Context, identity string) (string, error) {
+	entry, _, err := r.table.CompareAndSwap(ctx, r.key, 0, identity)
+	return entry.Value, err
+}
+
+// CheckCreation fails while a restore may still bring the entry.
+func (r StoreRegistry) CheckCreation(ctx context.Context) error {
+	if err := NewChannels(r.table.client).CheckPopulated(ctx); err != nil {
+		return err
+	}
+	if identity, err := r.ReadIdentity(ctx); err != nil || identity == "" {
+		return err
+	}
+	return errors.New("the store's identity has just been registered")
+}
