@@ -591,6 +591,7 @@ components:
       type: object
       properties:
         broadcasts: { type: array, items: { $ref: "#/components/schemas/Broadcast" } }
+        damaged_ids: { type: array, items: { type: string }, description: "The broadcasts that this page lacks, or whose cues it lacks, because of a damaged object in the store" }
         next_after: { type: string, description: Absent on the last page }
     BroadcastPatch:
       type: object
@@ -608,6 +609,7 @@ components:
               channel: { type: string }
               channel_id: { type: string }
               period_start_date: { type: string, format: date-time }
+              incomplete: { type: boolean, description: "The store has a damaged object of the channel, whose usage this row may lack" }
               replay_viewer_seconds: { type: number, description: "The duration of the recorded media that edges have served in the period, of any broadcast" }
               broadcast_seconds: { type: number }
               viewer_seconds: { type: number }
@@ -921,6 +923,7 @@ components:
         omitted_outputs: { type: array, items: { $ref: "#/components/schemas/OmittedOutput" }, description: "A backup lacks their keys, so a restore cannot create them" }
         pathway_weights: { type: object, additionalProperties: { type: integer }, description: Only a recovery restores them }
         drained_regions: { type: array, items: { type: string }, description: Only a recovery restores them }
+        store_identities: { type: object, additionalProperties: { type: string }, description: "The identity of each store of recordings, by the hash of its URL" }
         suspended_deleted_ids: { type: array, items: { type: string }, description: IDs of the channels that were suspended when they were deleted }
         revoked_admin_tokens: { type: array, items: { type: string }, description: "Names that no later restore creates; since version 3" }
         revoked_admin_token_hashes:

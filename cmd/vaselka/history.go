@@ -27,6 +27,9 @@ func newHistoryCommands(options *adminOptions) []*cobra.Command {
 			if printBroadcasts(output, list.Broadcasts...); list.NextAfter != "" {
 				fmt.Fprintf(output, "Older broadcasts follow with --after %s\n", list.NextAfter)
 			}
+			if len(list.DamagedIDs) > 0 {
+				fmt.Fprintf(output, "Damaged in the store: %s\n", strings.Join(list.DamagedIDs, ", "))
+			}
 		},
 	}.buildCommand(options)
 	list.Flags().StringVar(&limit, "limit", "100", "`number` of broadcasts")
@@ -87,6 +90,9 @@ func newUsageCommand(options *adminOptions) *cobra.Command {
 				periodStart := "-"
 				if !row.PeriodStartDate.IsZero() {
 					periodStart = row.PeriodStartDate.Format(time.RFC3339)
+				}
+				if row.IsIncomplete {
+					periodStart += " (incomplete)"
 				}
 				fmt.Fprintf(output, "%s\t%s\t%s\t%.0f\n", row.ChannelName, periodStart, formatUsage(row.Usage), row.ReplayViewerSeconds)
 			}

@@ -107,7 +107,7 @@ func (r *Recording) Append(ctx context.Context, batch Batch) (next *Recording, i
 		}
 		if !isChanged {
 			return errUnchanged
-		} else if next.version == "" {
+		} else if next.isUnregistered() {
 			return next.register(ctx, batch.Channel)
 		}
 		return nil

@@ -25,9 +25,6 @@ const cachedPageCount = 512
 // ErrNotFound is wrapped by the error for a recording, segment or object that does not exist.
 var ErrNotFound = objectstore.ErrNotFound
 
-// ErrDamaged is wrapped by the error for an object that the store has, but with other bytes than were written. No retry helps.
-var ErrDamaged = errors.New("the object is damaged")
-
 // RecordingID names the recording of one broadcast. It has the channel's ID, so a later channel of the same name finds none of these.
 type RecordingID struct {
 	ChannelID   uint64
@@ -88,7 +85,9 @@ func (a *Archive) ReadRecording(ctx context.Context, id RecordingID) (*Recording
 		return nil, err
 	}
 	recording := &Recording{ID: id, archive: a, version: version}
-	if err := decodeObject(data, recording.visitFields); err != nil {
+	if err := decodeObject(data, recording.visitFields); errors.Is(err, ErrDamaged) {
+		return nil, &DamagedRecordingError{id, err}
+	} else if err != nil {
 		return nil, fmt.Errorf("recording %v: %w", id, err)
 	}
 	return recording, nil

@@ -17,16 +17,6 @@ import (
 // maxConcurrentReadCount bounds the roots that a listing reads at once.
 const maxConcurrentReadCount = 16
 
-// DamagedRecordingError takes the place of a recording in a listing, which continues after it.
-type DamagedRecordingError struct {
-	ID  RecordingID
-	Err error
-}
-
-func (e *DamagedRecordingError) Error() string { return e.Err.Error() }
-
-func (e *DamagedRecordingError) Unwrap() error { return e.Err }
-
 func getHistoryPrefix(channelID uint64) string { return fmt.Sprintf("v1/history/%016x/", channelID) }
 
 // formatHistoryKey returns the key of an empty object. Such keys sort from the latest date to the earliest.
@@ -181,7 +171,7 @@ func (a *Archive) listRecordings(ctx context.Context, channelID uint64, afterKey
 						return false
 					}
 				case errors.Is(err, ErrDamaged):
-					if !isReported[entry.id] && !yield(nil, &DamagedRecordingError{entry.id, err}) {
+					if !isReported[entry.id] && !yield(nil, err) {
 						return false
 					}
 					isReported[entry.id] = true

@@ -30,6 +30,8 @@ type Recording struct {
 	shiftedEndNumber uint64
 	// orderDate, unless it is zero, replaces StartDate in the order of the channel's broadcasts.
 	orderDate time.Time
+	// damagedRoot, unless it is nil, is what the store has at version.
+	damagedRoot []byte
 	// cuePages are the ObjectIDs of the cues that have left root, oldest first.
 	cuePages []uint64
 	// revisionPages has those of cuePages that hold only intermediate revisions, with their dates. A reader can skip them.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -48,10 +49,13 @@ func (a *Archive) readReplayMonth(ctx context.Context, key string) (replayMonth,
 	data, version, err := a.store.Get(ctx, key)
 	if errors.Is(err, ErrNotFound) {
 		return month, "", nil
-	} else if err == nil {
-		err = json.Unmarshal(data, &month)
+	} else if err != nil {
+		return nil, "", err
 	}
-	return month, version, err
+	if json.Unmarshal(data, &month) != nil || month == nil || slices.Contains(slices.Collect(maps.Values(month)), nil) {
+		return nil, "", fmt.Errorf("%s: %w", key, ErrDamaged)
+	}
+	return month, version, nil
 }
 
 // addCounter reports whether it has changed the month.
@@ -107,7 +111,8 @@ func (a *Archive) AddReplayUsage(ctx context.Context, channelID uint64, counters
 }
 
 // ListReplayUsage returns, in any order, the hours of the months that overlap [startDate, endDate), where a zero date is no limit.
-func (a *Archive) ListReplayUsage(ctx context.Context, channelID uint64, startDate, endDate time.Time) (hours []*ReplayHour, _ error) {
+// With ErrDamaged, it returns those of the other months.
+func (a *Archive) ListReplayUsage(ctx context.Context, channelID uint64, startDate, endDate time.Time) (hours []*ReplayHour, damageErr error) {
 	prefix := getReplayUsagePrefix(channelID)
 	for entry, err := range a.store.List(ctx, prefix, "") {
 		if err != nil {
@@ -119,12 +124,14 @@ func (a *Archive) ListReplayUsage(ctx context.Context, channelID uint64, startDa
 			continue
 		}
 		month, _, err := a.readReplayMonth(ctx, entry.Key)
-		if err != nil {
+		if errors.Is(err, ErrDamaged) {
+			damageErr = err
+		} else if err != nil {
 			return nil, err
 		}
 		for _, hour := range month {
 			hours = append(hours, hour)
 		}
 	}
-	return hours, nil
+	return hours, damageErr
 }

@@ -126,7 +126,7 @@ func TestCorruptObjectsAreReported(t *testing.T) {
 	require.ErrorContains(t, err, "checksum")
 	_, err = recording.FindSegment(t.Context(), 0)
 	require.ErrorContains(t, err, "checksum")
-	_, err = openDirectory(t, directory).ReadOrCreateRecording(t.Context(), testID)
+	_, err = openDirectory(t, directory).ReadRecording(t.Context(), testID)
 	require.ErrorContains(t, err, "checksum")
 }
 

@@ -23,11 +23,13 @@ const reopeningDelay = 30 * time.Second
 // errUnchanged is returned by the function of update that has nothing to change.
 var errUnchanged = errors.New("the recording needs no change")
 
-// ReadOrCreateRecording is ReadRecording, but returns an empty recording instead of ErrNotFound. Its first change stores it.
+// ReadOrCreateRecording is ReadRecording, but returns an empty recording instead of ErrNotFound or ErrDamaged. Its first change stores it.
 func (a *Archive) ReadOrCreateRecording(ctx context.Context, id RecordingID) (*Recording, error) {
 	recording, err := a.ReadRecording(objectstore.WithDurableRead(ctx), id)
 	if errors.Is(err, ErrNotFound) {
 		return &Recording{ID: id, archive: a}, nil
+	} else if errors.Is(err, ErrDamaged) {
+		return a.readDamagedRoot(ctx, id)
 	}
 	return recording, err
 }
@@ -51,9 +53,11 @@ func (r *Recording) update(ctx context.Context, modify func(next *Recording) err
 		} else if !errors.Is(err, objectstore.ErrConflict) {
 			return nil, err
 		}
-		if r, err = r.archive.ReadOrCreateRecording(ctx, r.ID); err != nil {
+		stored, err := r.archive.ReadOrCreateRecording(ctx, r.ID)
+		if err != nil {
 			return nil, err
 		}
+		r = r.selectBase(stored)
 	}
 }
 
@@ -64,7 +68,7 @@ func (r *Recording) writeRoot(ctx context.Context, previous *Recording) (err err
 			return err
 		}
 	}
-	if err := r.shrinkRoot(ctx); err != nil {
+	if err := errors.Join(r.saveDamagedRoot(ctx), r.shrinkRoot(ctx)); err != nil {
 		return err
 	}
 	r.version, err = r.archive.store.CompareAndSwap(ctx, r.ID.getRootKey(), r.version, encodeObject(r.visitFields))

@@ -72,10 +72,19 @@ func (a *API) listArchivedChannels(request *http.Request, _ noBody) (list admin.
 	names := a.listChannelNamesByID()
 	list.Channels, list.NextAfter, err = readChannelPage(request.Context(), a.Archive, request.URL.Query().Get("after"), limit,
 		func(ctx context.Context, id uint64) ([]admin.ArchivedChannel, error) {
-			stored, err := a.Archive.ReadChannel(ctx, id)
+			stored, err := a.readArchivedChannel(ctx, id)
 			return []admin.ArchivedChannel{{ID: id, Name: stored.Name, Exists: names[id] != "", Settings: stored.Settings}}, err
 		})
 	return list, err
+}
+
+// readArchivedChannel gives a damaged channel the longest retention, because archivers expire none of its recordings.
+func (a *API) readArchivedChannel(ctx context.Context, id uint64) (archive.Channel, error) {
+	stored, err := a.Archive.ReadChannel(ctx, id)
+	if errors.Is(err, archive.ErrDamaged) {
+		return archive.Channel{ID: id, Settings: metadata.RecordingSettings{RetentionSeconds: metadata.MaxRetentionSeconds}}, nil
+	}
+	return stored, err
 }
 
 func (a *API) listChannelNamesByID() map[uint64]string {
@@ -94,7 +103,7 @@ func (a *API) adoptArchivedChannel(ctx context.Context, channel *metadata.Channe
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
-	stored, err := a.Archive.ReadChannel(ctx, id)
+	stored, err := a.readArchivedChannel(ctx, id)
 	if errors.Is(err, archive.ErrNotFound) {
 		return newError(http.StatusBadRequest, "archived_id is %d, expected the id of a channel in /v1/archive/channels", id)
 	} else if err != nil {

@@ -64,6 +64,9 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	if backup.SuspendedDeletedIDs, err = a.listSuspendedDeletedIDs(request.Context(), backup.Channels); err != nil {
 		return admin.Backup{}, err
 	}
+	if backup.StoreIdentities, err = metadata.NewStoreIdentities(a.Channels.GetClient()).ReadAll(request.Context()); err != nil {
+		return admin.Backup{}, err
+	}
 	if backup.RevokedCertificates, err = a.readRevocations(request.Context()); err != nil {
 		return admin.Backup{}, err
 	}
@@ -147,6 +150,9 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 		return admin.RestoreResult{}, err
 	}
 	if err := a.restoreSequenceLimit(request.Context(), backup); err != nil {
+		return admin.RestoreResult{}, err
+	}
+	if err := metadata.NewStoreIdentities(a.Channels.GetClient()).Restore(request.Context(), backup.StoreIdentities); err != nil {
 		return admin.RestoreResult{}, err
 	}
 	if err := a.restoreRoster(request.Context(), backup); err != nil {

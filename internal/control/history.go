@@ -109,7 +109,10 @@ func (a *API) listBroadcasts(request *http.Request, _ noBody) (list admin.Broadc
 	list.Broadcasts = []admin.Broadcast{}
 	cueCount := 0
 	for recording, err := range a.Archive.ListRecordings(ctx, channel.Value.ID, after) {
-		if err != nil {
+		if damage, isDamaged := errors.AsType[*archive.DamagedRecordingError](err); isDamaged {
+			list.DamagedIDs = append(list.DamagedIDs, damage.ID.BroadcastID.String())
+			continue
+		} else if err != nil {
 			return list, err
 		}
 		if recording.IsDeleted {
@@ -119,7 +122,9 @@ func (a *API) listBroadcasts(request *http.Request, _ noBody) (list admin.Broadc
 			break
 		}
 		broadcast, err := describe(ctx, recording)
-		if err != nil {
+		if errors.Is(err, archive.ErrDamaged) { // It lacks its cues.
+			list.DamagedIDs = append(list.DamagedIDs, broadcast.ID)
+		} else if err != nil {
 			return list, err
 		}
 		list.Broadcasts, cueCount = append(list.Broadcasts, broadcast), cueCount+len(broadcast.Cues)
@@ -159,7 +164,9 @@ func (a *API) deleteBroadcast(request *http.Request, _ noBody) (noBody, error) {
 		return noBody{}, err
 	}
 	recording, err := a.readRecording(request.Context(), channel, request.PathValue("id"))
-	if err != nil {
+	if damage, isDamaged := errors.AsType[*archive.DamagedRecordingError](err); isDamaged {
+		return noBody{}, convertRefusal(a.deleteDamagedRecording(request.Context(), channel.Key, damage.ID))
+	} else if err != nil {
 		return noBody{}, err
 	}
 	// The request that marked the recording as deleted may have failed before it scheduled the removal of the objects.
@@ -167,6 +174,17 @@ func (a *API) deleteBroadcast(request *http.Request, _ noBody) (noBody, error) {
 		err = newUnknownBroadcastError(channel.Key, request.PathValue("id"))
 	}
 	return noBody{}, convertRefusal(err)
+}
+
+// deleteDamagedRecording asks etcd whether the broadcast has ended.
+func (a *API) deleteDamagedRecording(ctx context.Context, channelName string, id archive.RecordingID) error {
+	state, err := a.readState(ctx, channelName)
+	if err != nil {
+		return err
+	} else if state.Value.IsOpen() && state.Value.BroadcastID() == id.BroadcastID {
+		return archive.ErrOpen
+	}
+	return a.Archive.DeleteDamagedRecording(ctx, id)
 }
 
 func convertRefusal(err error) error {

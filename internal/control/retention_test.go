@@ -70,3 +70,28 @@ func TestOnlyAChangeOfTheRetentionShortensItAfterARestore(t *testing.T) {
 		}
 	})
 }
+
+func TestRecoveredClusterExpectsTheStoreOfItsBackup(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		original, recovered, ctx := newFixture(t), newFixture(t), t.Context()
+		selectStore := func(f *fixture) metadata.StoreRegistry {
+			return metadata.NewStoreIdentities(f.Channels.GetClient()).SelectStore("file:///recordings")
+		}
+		original.createRecordedChannel(t, "shop")
+		require.NoError(t, selectStore(original).CheckCreation(ctx))
+		_, err := selectStore(original).RegisterIdentity(ctx, "first")
+		require.NoError(t, err)
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
+		require.NoError(t, err)
+		backup, err := original.backup(request, noBody{})
+		require.NoError(t, err)
+
+		require.Error(t, selectStore(recovered).CheckCreation(ctx))
+		_, err = recovered.restoreBackup(request, backup)
+		require.NoError(t, err)
+		identity, err := selectStore(recovered).RegisterIdentity(ctx, "second")
+		require.NoError(t, err)
+		require.Equal(t, "first", identity)
+	})
+}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"net/http"
@@ -104,9 +105,12 @@ func (a *API) selectByLabels(ctx context.Context, values url.Values) (isSelected
 
 // sumUsage returns a row for each period in which the channel has broadcast or been replayed, in ascending order.
 func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery) ([]admin.ChannelUsage, error) {
-	sums, channelName := map[time.Time]archive.Usage{}, ""
+	sums, channelName, isIncomplete := map[time.Time]archive.Usage{}, "", false
 	for recording, err := range a.Archive.ListRecordingsBetween(ctx, channelID, query.startDate, query.endDate) {
-		if err != nil {
+		if errors.Is(err, archive.ErrDamaged) {
+			isIncomplete = true
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if channelName == "" {
@@ -115,7 +119,9 @@ func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery) 
 		query.addRecording(sums, recording)
 	}
 	replaySeconds, err := a.sumReplayUsage(ctx, channelID, query)
-	if err != nil {
+	if errors.Is(err, archive.ErrDamaged) {
+		isIncomplete = true
+	} else if err != nil {
 		return nil, err
 	}
 	for date := range replaySeconds {
@@ -123,8 +129,11 @@ func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery) 
 			sums[date] = archive.Usage{}
 		}
 	}
+	if isIncomplete && len(sums) == 0 {
+		sums[time.Time{}] = archive.Usage{}
+	}
 	if channelName == "" && len(sums) > 0 {
-		stored, err := a.Archive.ReadChannel(ctx, channelID)
+		stored, err := a.readArchivedChannel(ctx, channelID)
 		if channelName = stored.Name; err != nil {
 			return nil, err
 		}
@@ -133,7 +142,7 @@ func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery) 
 	for _, date := range slices.SortedFunc(maps.Keys(sums), time.Time.Compare) {
 		rows = append(rows, admin.ChannelUsage{
 			ChannelName: channelName, ChannelID: channelID, PeriodStartDate: date, Usage: describeUsage(sums[date]),
-			ReplayViewerSeconds: math.Round(1000*replaySeconds[date]) / 1000,
+			ReplayViewerSeconds: math.Round(1000*replaySeconds[date]) / 1000, IsIncomplete: isIncomplete,
 		})
 	}
 	return rows, nil

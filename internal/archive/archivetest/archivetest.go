@@ -39,6 +39,14 @@ func Write(t testing.TB, destination *archive.Archive, id archive.RecordingID, c
 	return recording
 }
 
+// DamageObject changes one bit of an object.
+func DamageObject(t testing.TB, store objectstore.Store, key string) {
+	data, _, err := store.Get(t.Context(), key)
+	require.NoError(t, err)
+	data[len(data)/2] ^= 1
+	require.NoError(t, store.Put(t.Context(), key, data))
+}
+
 // SplitIntoSegments groups records, of which the first is a part 0, as an archiver does that has received all of them.
 func SplitIntoSegments(records []*media.Record) (segments []archive.SourceSegment) {
 	for index, record := range records {

@@ -11,7 +11,8 @@ import (
 
 const (
 	defaultRetentionSeconds = 30 * 24 * 3600
-	maxRetentionSeconds     = 100 * 365 * 24 * 3600
+	// MaxRetentionSeconds is 100 years.
+	MaxRetentionSeconds = 100 * 365 * 24 * 3600
 	// defaultEncodedRung keeps the recording of a show without viewers legible.
 	defaultEncodedRung = "480p"
 )
@@ -63,11 +64,11 @@ func (s RecordingSettings) SelectDefaultRung(ladder media.Ladder) media.RungSet 
 }
 
 func (s RecordingSettings) validate() error {
-	if s.RetentionSeconds < 0 || s.RetentionSeconds > maxRetentionSeconds {
-		return fmt.Errorf("retention_seconds is %d, expected 1 to %d, or 0 for 30 days", s.RetentionSeconds, maxRetentionSeconds)
+	if s.RetentionSeconds < 0 || s.RetentionSeconds > MaxRetentionSeconds {
+		return fmt.Errorf("retention_seconds is %d, expected 1 to %d, or 0 for 30 days", s.RetentionSeconds, MaxRetentionSeconds)
 	}
-	if s.ThinningSeconds < 0 || s.ThinningSeconds > maxRetentionSeconds {
-		return fmt.Errorf("thinning_seconds is %d, expected 1 to %d, or 0 for never", s.ThinningSeconds, maxRetentionSeconds)
+	if s.ThinningSeconds < 0 || s.ThinningSeconds > MaxRetentionSeconds {
+		return fmt.Errorf("thinning_seconds is %d, expected 1 to %d, or 0 for never", s.ThinningSeconds, MaxRetentionSeconds)
 	}
 	if len(s.RecordedRungs) > media.MaxRungCount {
 		return fmt.Errorf("recorded_rungs has %d names, limit %d", len(s.RecordedRungs), media.MaxRungCount)

@@ -16,6 +16,29 @@ func NewStoreIdentities(client *Client) StoreIdentities {
 	return StoreIdentities{NewTable[string](client, "store-identities")}
 }
 
+// ReadAll returns the table for a backup.
+func (s StoreIdentities) ReadAll(ctx context.Context) (map[string]string, error) {
+	entries, err := s.List(ctx)
+	identities := map[string]string{}
+	for _, entry := range entries {
+		identities[entry.Key] = entry.Value
+	}
+	return identities, err
+}
+
+// Restore creates those of the entries of ReadAll that the table lacks.
+func (s StoreIdentities) Restore(ctx context.Context, identities map[string]string) error {
+	for key, identity := range identities {
+		if identity == "" {
+			continue
+		}
+		if _, err := (StoreRegistry{s, key}).RegisterIdentity(ctx, identity); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // StoreRegistry is the entry of one store.
 type StoreRegistry struct {
 	table StoreIdentities

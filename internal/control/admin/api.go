@@ -210,6 +210,8 @@ type Backup struct {
 	DrainedRegions []string                `json:"drained_regions,omitempty"`
 	// SuspendedDeletedIDs has the IDs of the channels that were suspended when they were deleted.
 	SuspendedDeletedIDs []string `json:"suspended_deleted_ids,omitempty"`
+	// StoreIdentities is the content of metadata.StoreIdentities.
+	StoreIdentities map[string]string `json:"store_identities,omitempty"`
 	// HistoryID identifies the etcd cluster. A recovery changes it.
 	HistoryID string `json:"history_id,omitempty"`
 	// NodeRoles has, by name, the control nodes, for which revocations of admin tokens wait. After a recovery they are down until they register.

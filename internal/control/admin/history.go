@@ -40,6 +40,8 @@ type Broadcast struct {
 // BroadcastList is the response of GET /v1/channels/{name}/broadcasts.
 type BroadcastList struct {
 	Broadcasts []Broadcast `json:"broadcasts"`
+	// DamagedIDs names the broadcasts that this page lacks, or whose cues it lacks, because of a damaged object in the store.
+	DamagedIDs []string `json:"damaged_ids,omitempty"`
 	// NextAfter is the parameter after of the next page. It is empty on the last one.
 	NextAfter string `json:"next_after,omitempty"`
 }
@@ -58,6 +60,8 @@ type ChannelUsage struct {
 	Usage
 	// ReplayViewerSeconds is the duration of the recorded media that edges have served in the period, of any broadcast.
 	ReplayViewerSeconds float64 `json:"replay_viewer_seconds"`
+	// IsIncomplete reports that the store has a damaged object of the channel, whose usage the row may lack.
+	IsIncomplete bool `json:"incomplete,omitempty"`
 }
 
 // UsageList is the response of GET /v1/usage.
