@@ -38,6 +38,8 @@ type SharedStore struct {
 	// verifiesAll is set for a directory, which accepts any write whatever is mounted, and where a verification is cheap.
 	verifiesAll      bool
 	expectedIdentity atomic.Pointer[string]
+	// legacyKey is an object below LegacyPrefix, whose presence stands for the identity until there is one.
+	legacyKey atomic.Pointer[string]
 }
 
 // OpenShared is Open for a SharedStore.
@@ -63,8 +65,15 @@ func (s *SharedStore) readIdentity(ctx context.Context) (string, error) {
 }
 
 func (s *SharedStore) hasLegacyObjects(ctx context.Context) bool {
-	for _, err := range s.store.List(ctx, s.LegacyPrefix, "") {
+	if key := s.legacyKey.Load(); key != nil {
+		_, _, err := s.store.Get(ctx, *key)
 		return err == nil
+	}
+	for entry, err := range s.store.List(ctx, s.LegacyPrefix, "") {
+		if err == nil && !strings.HasPrefix(entry.Key, s.LegacyPrefix+TemporaryPrefix) {
+			s.legacyKey.Store(&entry.Key)
+			return true
+		}
 	}
 	return false
 }
@@ -91,8 +100,12 @@ func (s *SharedStore) readOrCreateIdentity(ctx context.Context) (string, error) 
 	if err != nil || identity != "" {
 		return identity, err
 	}
-	if err := s.Registry.CheckCreation(ctx); err != nil && !s.hasLegacyObjects(ctx) {
-		return "", err
+	if !s.hasLegacyObjects(ctx) {
+		if s.legacyKey.Load() != nil {
+			return "", fmt.Errorf("the store is absent: it no longer has %s", *s.legacyKey.Load())
+		} else if err := s.Registry.CheckCreation(ctx); err != nil {
+			return "", err
+		}
 	}
 	identity = rand.Text()
 	if _, err = s.store.CompareAndSwap(ctx, s.IdentityKey, "", []byte(identity+"\n")); errors.Is(err, ErrConflict) {
@@ -117,13 +130,12 @@ func (s *SharedStore) verifyIdentity(ctx context.Context) error {
 		return nil
 	case expected != nil:
 		return fmt.Errorf("the store is absent or another one: %s has %.40q, expected %q; write that into it only to replace a lost store", s.IdentityKey, actual, *expected)
+	case s.hasLegacyObjects(ctx):
+		return nil
 	case s.Registry != nil:
 		if err = s.EstablishIdentity(ctx); err == nil {
 			return s.verifyIdentity(ctx)
 		}
-	}
-	if s.hasLegacyObjects(ctx) {
-		return nil
 	}
 	return errors.Join(fmt.Errorf("the store is absent, or no control node or archiver has used it yet: it has no %s", s.IdentityKey), err)
 }
