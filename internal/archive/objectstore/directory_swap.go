@@ -42,7 +42,7 @@ func (d *directoryStore) CompareAndSwap(ctx context.Context, key string, expecte
 		if err := os.Rename(temporaryPath, candidatePath); err != nil {
 			return err
 		}
-		defer os.Remove(candidatePath) //nolint:errcheck // It is absent after a success.
+		defer os.Remove(candidatePath) // It is absent after a success.
 		if err := removeFiles(candidates, func(name string) bool { return strings.HasPrefix(name, namePrefix) && name != ownName }); err != nil {
 			return err
 		}

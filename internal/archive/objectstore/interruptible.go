@@ -123,6 +123,6 @@ func (b *interruptibleBody) Read(destination []byte) (int, error) {
 }
 
 func (b *interruptibleBody) Close() error {
-	go b.body.Close() //nolint:errcheck // It can block too, and cannot lose anything.
+	go b.body.Close() // It can block too, and cannot lose anything.
 	return nil
 }
