@@ -788,7 +788,7 @@ components:
       type: object
       properties:
         id: { type: string }
-        revision: { type: integer, description: "1, plus the number of updates" }
+        revision: { type: integer, description: "1, plus the number of updates. The first update after a new timeline adds 10,000 more, so no number is used twice." }
         start_date: { type: string, format: date-time, description: The capture date of the cue's first frame }
         update_date: { type: string, format: date-time, description: The same for a revision above 1 }
         end_date: { type: string, format: date-time, description: "The planned end, or the actual one if end_reason is set" }

@@ -3,9 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"slices"
-
-	"vaselka/internal/media"
 )
 
 // Batch is one upload.
@@ -122,6 +119,9 @@ func (r *Recording) Append(ctx context.Context, batch Batch) (next *Recording, i
 // takes only the dates, the cues and the usage.
 func (r *Recording) addSegment(ctx context.Context, segment Segment, source SourceSegment) error {
 	descriptor, isCounted := source.Describe(), false
+	if err := r.removeRepeatedCaptions(ctx, &segment); err != nil {
+		return err
+	}
 	if r.IsThinned {
 		thinned, _ := segment.keepRung(r.thinnedRung)
 		segment = *thinned
@@ -164,8 +164,8 @@ func (r *Recording) addSegment(ctx context.Context, segment Segment, source Sour
 	}
 	r.addRungs(&segment)
 	r.TargetDuration = max(r.TargetDuration, source.Records[0].TargetDuration)
+	r.addCues(source.Records)
 	for _, record := range source.Records {
-		r.addCues(record.Cues)
 		r.Ladder.InheritCaptions(record.Ladder)
 	}
 	return nil
@@ -184,13 +184,4 @@ func (r *Recording) extendDates(segment *Segment) {
 		r.StartDate = segment.Date
 	}
 	r.EndDate = selectLater(r.EndDate, segment.GetEndDate())
-}
-
-func (r *Recording) addCues(cues []media.Cue) {
-	if slices.ContainsFunc(cues, func(cue media.Cue) bool { return !slices.ContainsFunc(r.root.cues, cue.HasSameState) }) {
-		var set cueSet
-		set.add(r.root.cues)
-		set.add(cues)
-		r.root.cues = set.cues
-	}
 }

@@ -54,6 +54,8 @@ func (r *Recording) visitFields(f *codec.Fields) {
 	f.Duration(31, &r.dateShift, time.Microsecond)
 	codec.Uint(f, 32, &r.shiftedEndNumber)
 	f.Date(33, &r.orderDate)
+	codec.List(f, 40, &r.undoneRanges, (*media.PositionRange).VisitFields)
+	codec.List(f, 41, &r.recoveredCaptions, (*media.Caption).VisitFields)
 }
 
 func (s *Summary) visitFields(f *codec.Fields) {
@@ -97,7 +99,7 @@ func (p *page) visitFields(f *codec.Fields) {
 	codec.List(f, 1, &p.children, (*pageReference).visitFields)
 	codec.PointerList(f, 2, &formats, (*Format).visitFields)
 	codec.PointerList(f, 3, &p.segments, func(segment *Segment, f *codec.Fields) { segment.visitFields(f, formats) })
-	codec.List(f, 4, &p.cues, (*media.Cue).VisitFields)
+	codec.List(f, 4, &p.cues, (*storedCue).visitFields)
 }
 
 func (r *pageReference) visitFields(f *codec.Fields) {

@@ -34,10 +34,10 @@ func buildStoredRoot() *Recording {
 				Format: &Format{40, ladder, [][]byte{[]byte("init")}}, Extents: []Extent{{41, 42, 43, 44, true}}, firstIndex: 45, recordCount: 46,
 				followsOmission: true,
 			}},
-			cues: []media.Cue{{
+			cues: []storedCue{{Cue: media.Cue{
 				ID: "deal", Revision: 47, StartDate: getDate(48), Duration: 49 * time.Millisecond, EndDate: getDate(50), EndReason: media.CueSoldOut,
 				Attributes: []media.CueAttribute{{Name: "PRICE", Value: "$51"}},
-			}},
+			}}},
 		},
 	}
 }

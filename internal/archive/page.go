@@ -1,17 +1,13 @@
 package archive
 
-import (
-	"time"
-
-	"vaselka/internal/media"
-)
+import "time"
 
 // page is a node of the index, which is a tree of segments in ascending order. Those of children precede those of segments.
 // Only the root has both. A page of cues has nothing else.
 type page struct {
 	children []pageReference
 	segments []*Segment
-	cues     []media.Cue
+	cues     []storedCue
 }
 
 // pageReference describes the segments below a page.

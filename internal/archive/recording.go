@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -36,6 +35,10 @@ type Recording struct {
 	cuePages []uint64
 	// revisionPages has those of cuePages that hold only intermediate revisions, with their dates. A reader can skip them.
 	revisionPages []pageReference
+	// undoneRanges has the records whose changes of cues new timelines have undone.
+	undoneRanges []media.PositionRange
+	// recoveredCaptions are the confirmed ones that no segment has. They lack their media times.
+	recoveredCaptions []media.Caption
 	// garbage has the ObjectIDs that the index no longer refers to, until they are deleted.
 	garbage []uint64
 	// isStartOpen reports that the numbers below FirstNumber are free for segments that precede the recording.
@@ -162,97 +165,6 @@ func (r *Recording) readPages(ctx context.Context, objects []uint64) iter.Seq2[*
 					return
 				}
 			}
-		}
-	}
-}
-
-// ListCues returns every revision of every cue in its newest state, in the order of their start dates.
-func (r *Recording) ListCues(ctx context.Context) ([]media.Cue, error) {
-	return r.readCues(ctx, r.cuePages, func(*media.Cue) bool { return true })
-}
-
-// ListCueOutline is ListCues for only the first and the last revision of each cue. Its cost does not grow with their updates.
-func (r *Recording) ListCueOutline(ctx context.Context) ([]media.Cue, error) {
-	return r.readCues(ctx, r.selectCuePages(func(pageReference) bool { return false }), func(cue *media.Cue) bool { return !isIntermediate(cue) })
-}
-
-// SelectCues is ListCues for the revisions that overlap the dates, and for which isSelected is true.
-func (r *Recording) SelectCues(ctx context.Context, startDate, endDate time.Time, isSelected func(*media.Cue) bool) ([]media.Cue, error) {
-	objects := r.selectCuePages(func(page pageReference) bool {
-		return page.startDate.Before(endDate) && !page.endDate.Before(startDate)
-	})
-	return r.readCues(ctx, objects, func(cue *media.Cue) bool {
-		return cue.StartDate.Before(endDate) && !cue.EffectiveEndDate().Before(startDate) && isSelected(cue)
-	})
-}
-
-// isIntermediate reports whether a revision is neither the first nor the last of its cue.
-func isIntermediate(cue *media.Cue) bool { return cue.Revision > 1 && cue.IsSuperseded() }
-
-// selectCuePages returns cuePages without the revisionPages for which isNeeded is false.
-func (r *Recording) selectCuePages(isNeeded func(pageReference) bool) []uint64 {
-	isSkipped := make(map[uint64]bool, len(r.revisionPages))
-	for _, page := range r.revisionPages {
-		isSkipped[uint64(page.object)] = !isNeeded(page)
-	}
-	return slices.DeleteFunc(slices.Clone(r.cuePages), func(object uint64) bool { return isSkipped[object] })
-}
-
-// readCues applies isSelected to the newest state of each revision.
-func (r *Recording) readCues(ctx context.Context, objects []uint64, isSelected func(*media.Cue) bool) ([]media.Cue, error) {
-	var set cueSet
-	for cuePage, err := range r.readPages(ctx, objects) {
-		if err != nil {
-			return nil, err
-		}
-		// An intermediate revision has its last state, so leaving it out at once keeps the set small.
-		set.add(slices.DeleteFunc(slices.Clone(cuePage.cues), func(cue media.Cue) bool { return isIntermediate(&cue) && !isSelected(&cue) }))
-	}
-	set.add(r.root.cues)
-	slices.SortStableFunc(set.cues, func(a, b media.Cue) int {
-		return cmp.Or(a.StartDate.Compare(b.StartDate), cmp.Compare(a.Revision, b.Revision))
-	})
-	endReplacedRevisions(set.cues)
-	return slices.DeleteFunc(set.cues, func(cue media.Cue) bool { return !isSelected(&cue) }), nil
-}
-
-// endReplacedRevisions ends each running revision where the next one of the sorted cues starts. The record that ended it may
-// be in a gap, or on a page that was not read.
-func endReplacedRevisions(cues []media.Cue) {
-	successors := map[string]*media.Cue{}
-	for index := range slices.Backward(cues) {
-		cue := &cues[index]
-		if next := successors[cue.ID]; cue.EndReason == "" && next != nil && next.Revision > cue.Revision && next.FirstStartDate().Equal(cue.FirstStartDate()) {
-			cue.EndDate, cue.EndReason = next.StartDate, media.CueUpdated
-		}
-		successors[cue.ID] = cue
-	}
-}
-
-// cueSet has the newest state of each revision. A revision changes at most once, when it ends early.
-type cueSet struct {
-	cues    []media.Cue
-	indexes map[cueKey]int
-}
-
-type cueKey struct {
-	id       string
-	revision int
-	// startMicroseconds separates the cues of an encoder that uses an ID again.
-	startMicroseconds int64
-}
-
-func (s *cueSet) add(cues []media.Cue) {
-	for _, cue := range cues {
-		if s.indexes == nil {
-			s.indexes = map[cueKey]int{}
-		}
-		cue.Tracking = media.CueTracking{}
-		key := cueKey{cue.ID, cue.Revision, cue.StartDate.UnixMicro()}
-		if index, isKnown := s.indexes[key]; !isKnown {
-			s.indexes[key], s.cues = len(s.cues), append(s.cues, cue)
-		} else if s.cues[index].EndReason == "" {
-			s.cues[index] = cue
 		}
 	}
 }

@@ -99,6 +99,7 @@ func (r *Recording) shrinkRoot(ctx context.Context) error {
 			}
 		}
 	}
+	r.dropExpiredCaptions()
 	if err := r.moveEndedCues(ctx, true); err != nil {
 		return err
 	}
@@ -107,10 +108,10 @@ func (r *Recording) shrinkRoot(ctx context.Context) error {
 
 // moveEndedCues leaves in the root the cues that new records still carry. It moves either intermediate revisions or the others.
 func (r *Recording) moveEndedCues(ctx context.Context, movesIntermediate bool) error {
-	var recent, ended []media.Cue
+	var recent, ended []storedCue
 	endedSize := 0
 	for _, cue := range r.root.cues {
-		if r.EndDate.Sub(cue.EffectiveEndDate()) < 2*media.Retention || isIntermediate(&cue) != movesIntermediate {
+		if r.EndDate.Sub(cue.EffectiveEndDate()) < 2*media.Retention || isIntermediate(&cue.Cue) != movesIntermediate {
 			recent = append(recent, cue)
 		} else {
 			const encodingOverhead = 32

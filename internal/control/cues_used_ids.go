@@ -73,12 +73,17 @@ func (a *API) deleteEndedCueIDs(ctx context.Context) error {
 		state := a.States.Cached(channelName).Value
 		return state.IsOpen() && strings.HasPrefix(entry.Key, origin.FormatCueKey(channelName, state.BroadcastID(), ""))
 	})
-	for batch := range slices.Chunk(ended, cueIDReclaimBatchSize) {
+	return deleteEntries(ctx, a.UsedCueIDs, ended)
+}
+
+// deleteEntries deletes keys that are written only once, in few transactions.
+func deleteEntries(ctx context.Context, table *metadata.Table[struct{}], entries []metadata.Entry[struct{}]) error {
+	for batch := range slices.Chunk(entries, cueIDReclaimBatchSize) {
 		var others []metadata.Clause
 		for _, entry := range batch[1:] {
-			others = append(others, a.UsedCueIDs.BuildDeletion(entry.Key))
+			others = append(others, table.BuildDeletion(entry.Key))
 		}
-		if _, err := a.UsedCueIDs.CompareAndDelete(ctx, batch[0].Key, batch[0].Revision, others...); err != nil {
+		if _, err := table.CompareAndDelete(ctx, batch[0].Key, batch[0].Revision, others...); err != nil {
 			return err
 		}
 	}

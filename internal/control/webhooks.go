@@ -122,7 +122,12 @@ func (s *WebhookSender) Run(ctx context.Context) {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	history := &historyRecorder{WebhookConfig: s.WebhookConfig, isElected: s.isElected, queues: map[archive.RecordingID]*historyQueue{}}
+	tasks.Go(func() { history.run(ctx) })
 	s.batchKeys.Subscribe(func(change metadata.Change[struct{}]) {
+		if history.applyChange(change.Current) {
+			return
+		}
 		if channelName, isNew := s.updateQueue(change.Current.Key, change.Current.Exists()); isNew && s.URL != "" {
 			tasks.Go(func() { s.deliverQueue(ctx, channelName) })
 		}

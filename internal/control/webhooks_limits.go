@@ -82,6 +82,6 @@ func (s *WebhookSender) discardWithoutReceiver(ctx context.Context) error {
 	if err != nil || slices.ContainsFunc(s.Directory.ListNodes(topology.RoleControl), isRunningSender) || slices.ContainsFunc(s.Roster.ListCached(), isKnownSender) {
 		return err
 	}
-	_, _, err = s.senders.CompareAndSwap(ctx, sendersKey, senders.Revision, senders.Value, s.batches.BuildClearing())
+	_, _, err = s.senders.CompareAndSwap(ctx, sendersKey, senders.Revision, senders.Value, s.batches.BuildClearingBefore(replication.HistoryKeyPrefix))
 	return err
 }

@@ -41,6 +41,23 @@ type Caption struct {
 // GetEndTime returns the media time at which a caption that has started ends.
 func (c *Caption) GetEndTime() int64 { return c.MediaTime + DurationToTicks(c.Duration) }
 
+// IsSameCaption reports whether both values are one caption, in any state. A later caption can have the same ID.
+func (c *Caption) IsSameCaption(other Caption) bool {
+	return c.ID == other.ID && c.StartDate.Equal(other.StartDate)
+}
+
+// AbridgeCaptions returns what a new timeline needs of a record's captions. Those that have started lose their text, which marks them.
+func AbridgeCaptions(captions []Caption) (abridged []Caption) {
+	for _, caption := range captions {
+		if caption.HasStarted {
+			caption.Text = ""
+		}
+		caption.MediaTime, caption.HasStarted = 0, false
+		abridged = append(abridged, caption)
+	}
+	return abridged
+}
+
 // Validate checks the duration, and that the text consists of lines that are not empty.
 func (c *Caption) Validate() error {
 	isControl := func(character rune) bool {

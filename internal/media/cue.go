@@ -16,6 +16,9 @@ const (
 	maxCueDuration     = 24 * time.Hour
 	// CueHistoryLength is the number of a broadcast's newest cues whose IDs each record carries.
 	CueHistoryLength = 32
+	// RevisionReserve exceeds the revisions of a cue that a writer can add before etcd has the first of them, which it limits to 64 KiB
+	// of events and the updates of its uncommitted records.
+	RevisionReserve = 10_000
 )
 
 // The values of Cue.EndReason.
@@ -61,6 +64,8 @@ type CueTracking struct {
 	IsUnlisted bool `json:"unlisted,omitempty"`
 	// HasExpired reports that the cue has run out, and takes no further change. It then has had its last event.
 	HasExpired bool `json:"expired,omitempty"`
+	// SkippedRevisionCount is that of the numbers after this revision's which lost timelines may have used.
+	SkippedRevisionCount int `json:"skipped_revision_count,omitempty"`
 }
 
 // CueAttribute is one text attribute of a Cue. Name consists of A-Z, 0-9 and "-".
@@ -170,4 +175,15 @@ func AbridgeCues(cues []Cue) (abridged []Cue) {
 		abridged = append(abridged, cue)
 	}
 	return abridged
+}
+
+// ReserveRevisions returns the cues that a new timeline inherits. Their next revisions skip the numbers that the lost one may have used.
+func ReserveRevisions(cues []Cue) []Cue {
+	cues = slices.Clone(cues)
+	for index := range cues {
+		if cues[index].EndReason == "" {
+			cues[index].Tracking.SkippedRevisionCount += RevisionReserve
+		}
+	}
+	return cues
 }

@@ -151,6 +151,7 @@ func (c *Cue) VisitFields(f *codec.Fields) {
 	f.Bool(11, &c.Tracking.IsUnlisted)
 	f.Bool(12, &c.Tracking.HasExpired)
 	codec.Uint(f, 13, &c.Tracking.Sequence)
+	codec.Bounded(f, 15, &c.Tracking.SkippedRevisionCount, math.MaxInt32)
 }
 
 func (a *CueAttribute) visitFields(f *codec.Fields) {

@@ -104,6 +104,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 	config.InheritedCues, config.InheritedLadder, config.FirstDiscontinuityCount = writer.Cues, writer.Ladder, writer.FirstDiscontinuityCount
 	config.MaxBitrate, config.FencedDuration = service.config.MaxChannelBitrate, writer.FencedDuration
 	config.FindLostRecord, config.WasHostAway, config.InheritedSource = writer.NewestLoaded, writer.IsHostAway, writer.Source
+	config.InheritedCaptions, config.InheritedCaptionPosition = writer.Captions, writer.GetCaptionPosition()
 	config.MaxFirstFrameAge = partlog.StateRetention // An older frame may precede an end that etcd no longer has.
 	config.Clocks = packager.WriterClocks{NodeName: service.config.Self.Name, Offsets: writer.ClockOffsets, ReadStep: func() time.Duration {
 		current := time.Now()

@@ -7,13 +7,14 @@ import (
 	"vaselka/internal/origin/packager"
 )
 
-// A caption has no webhook and no write to etcd, but adds to the parts of every viewer.
+// A caption is a write to etcd, and adds to the parts of every viewer.
 const (
 	captionsPerSecond = 5
 	captionBurst      = 32
 )
 
-// runCaptionRequest waits until the record that decides the request is committed, which also proves that this origin is the writer.
+// runCaptionRequest waits until the record that decides the request is committed, which also proves that this origin is the writer. It then
+// waits for etcd, from which a new timeline inherits the caption, unless that is unavailable.
 func (b *broadcast) runCaptionRequest(request CueRequest) (CueAnswer, error) {
 	var result *packager.CaptionResult
 	submit := func() (err error) {
@@ -30,6 +31,12 @@ func (b *broadcast) runCaptionRequest(request CueRequest) (CueAnswer, error) {
 	}
 	if err := b.callAndWait(submit, func() bool { return result.IsDecided && b.isCommitted(result.Position) }); err != nil {
 		return CueAnswer{}, err
+	}
+	// A writer without etcd may be in a region that is about to be fenced.
+	if result.Err == nil && !b.writer.WaitForCaption(result.Accepted.Caption) {
+		if err := b.confirmWriter(); err != nil {
+			return CueAnswer{}, err
+		}
 	}
 	return CueAnswer{Caption: &result.Accepted, BroadcastID: b.getBroadcastID()}, result.Err
 }

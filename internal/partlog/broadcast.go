@@ -69,6 +69,9 @@ type Broadcast struct {
 	Cues []media.Cue `json:"cues,omitempty"`
 	// RecentCueIDs are those of the broadcast's newest cues, oldest first. They include all that the last change of a cue added.
 	RecentCueIDs []string `json:"recent_cue_ids,omitempty"`
+	// Captions are those of the record at CaptionPosition, abridged. Their removal causes no write either.
+	Captions        []media.Caption `json:"captions,omitempty"`
+	CaptionPosition media.Position  `json:"caption_position,omitzero"`
 	// EndReason is that of the successor, if that had no record and this broadcast has been reinstated.
 	EndReason EndReason `json:"end_reason,omitempty"`
 	// EndSequence is the media sequence number of the newest end of any broadcast, or 0.
@@ -82,6 +85,11 @@ type Broadcast struct {
 
 // BroadcastID identifies the broadcast across its timelines.
 func (b Broadcast) BroadcastID() media.TimelineID { return b.ID }
+
+// GetCaptionPosition returns the position after which a record has newer captions than Captions, and is of no earlier broadcast.
+func (b Broadcast) GetCaptionPosition() media.Position {
+	return slices.MaxFunc([]media.Position{b.CaptionPosition, {Sequence: b.EndSequence}}, media.Position.Compare)
+}
 
 // IsOpen reports whether the broadcast has not ended, with or without a record.
 func (b Broadcast) IsOpen() bool { return b.Phase == PhaseStarting || b.Phase == PhaseLive }
@@ -114,6 +122,13 @@ type (
 		events     []media.Event
 		writerName string
 	}
+	// captionsCommitted gives the captions of the last committed record.
+	captionsCommitted struct {
+		position media.Position
+		captions []media.Caption
+	}
+	// timelineLost continues the broadcast on a new timeline.
+	timelineLost struct{}
 	// unknownBroadcastEnded is an operator's end in PhaseNone. sequence is below those of all later broadcasts.
 	unknownBroadcastEnded struct{ sequence uint64 }
 	// endExplained gives the reason for which the broadcast is over.
@@ -130,6 +145,8 @@ type (
 func (broadcastOpened) isBroadcastChange()       {}
 func (inputDescribed) isBroadcastChange()        {}
 func (recordCommitted) isBroadcastChange()       {}
+func (captionsCommitted) isBroadcastChange()     {}
+func (timelineLost) isBroadcastChange()          {}
 func (unknownBroadcastEnded) isBroadcastChange() {}
 func (endExplained) isBroadcastChange()          {}
 func (playlistsUnlisted) isBroadcastChange()     {}
@@ -180,6 +197,12 @@ func (b Broadcast) applyChange(change broadcastChange) (Broadcast, []media.Event
 				b.Phase = PhaseEnded
 			}
 		}
+	case captionsCommitted:
+		if len(b.Captions)+len(change.captions) > 0 {
+			b.Captions, b.CaptionPosition = media.AbridgeCaptions(change.captions), change.position
+		}
+	case timelineLost:
+		b.Cues = media.ReserveRevisions(b.Cues)
 	case unknownBroadcastEnded:
 		if b.Phase == PhaseNone {
 			b = Broadcast{Phase: PhaseReleased, EndReason: EndRequested, EndSequence: change.sequence}

@@ -208,7 +208,7 @@ func (c *channel) propose(state State) {
 	if state.Generation > max(c.state.Generation, c.proposedGeneration) {
 		c.proposedGeneration, c.proposedAt = state.Generation, startedAt
 	}
-	swap := StateSwap{Channel: c.name, Revision: c.revision, Previous: c.state, ChannelRevision: c.findOldestChannelRevision()}
+	swap := StateSwap{Channel: c.name, Revision: c.revision, Previous: c.state, Captions: state.unqueuedCaptions, ChannelRevision: c.findOldestChannelRevision()}
 	swap.Next, swap.Events = state.takeEvents(c.node.environment.WallTime())
 	c.node.environment.SwapState(swap, func(current State, revision int64, err error) {
 		c.isSwapping = false

@@ -39,6 +39,8 @@ type StateSwap struct {
 	Previous, Next State
 	// Events are those of the change. The same transaction adds them to the outbox.
 	Events []media.Event
+	// Captions are those whose start Next is the first to have. The same transaction queues them for the recording.
+	Captions []media.CaptionStart
 	// ChannelRevision, unless it is 0, is the revision that the channel's configuration must have.
 	ChannelRevision int64
 }

@@ -20,6 +20,8 @@ type Outbox struct {
 	IsOutboxFull bool `json:"outbox_full,omitempty"`
 	// unqueuedEvents are those of the transitions since the state was read from etcd.
 	unqueuedEvents []media.Event
+	// unqueuedCaptions are those whose start these transitions record.
+	unqueuedCaptions []media.CaptionStart
 }
 
 // hasUnrecordedEvents reports whether a write would add events. committed is the last committed record, or nil.
@@ -80,6 +82,6 @@ func (s State) takeEvents(wallTime time.Time) (State, []media.Event) {
 	}
 	addEvents(s.unqueuedEvents)
 	addEvents(s.listUnreportedHostEvents())
-	s.unqueuedEvents = nil
+	s.unqueuedEvents, s.unqueuedCaptions = nil, nil
 	return s, events
 }

@@ -92,7 +92,7 @@ func (s State) startTimeline(channelID uint64, random media.TimelineID, wallTime
 	if channelID != s.ChannelID {
 		next.ClosedGenerations, next.FormerStores, next.IncompleteStores = nil, nil, nil
 	} else if s.IsOpen() {
-		return next
+		return next.changeBroadcast(timelineLost{})
 	}
 	return next.changeBroadcast(broadcastOpened{id: next.Timeline, startTime: wallTime, isFirst: !s.mayFollowBroadcast()})
 }

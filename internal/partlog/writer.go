@@ -86,7 +86,8 @@ type Writer struct {
 	// predecessorEnd is the last record of State.Predecessor, or nil.
 	predecessorEnd *media.Header
 
-	events eventTracker
+	events   eventTracker
+	captions captionTracker
 	barrierState
 	lease
 	leaseProposal  leaseProposal
@@ -119,6 +120,7 @@ func (c *channel) startWriter(fencedDuration time.Duration) {
 		barrierState: barrierState{confirmedAt: now, referralsIgnoredUntil: now + ProgressTimeout},
 	}
 	c.writer.events = newEventTracker(state.Broadcast, last)
+	c.writer.captions.observeCommit(last)
 	if state.Predecessor != nil {
 		c.writer.predecessorEnd = decodeHeader(state.Predecessor.EndHeader)
 	}
@@ -226,6 +228,7 @@ func (w *Writer) commitRecords() {
 		record := w.queuedRecord(w.committedCount)
 		w.committedCount++
 		w.lastCommitted, w.node.congestion.committedAt = &record.Header, now
+		w.captions.observeCommit(w.lastCommitted)
 		if w.node.congestion.slowCommits.record(now); now-record.appendedAt < delayLimit {
 			w.node.congestion.slowCommits = recurringCondition{}
 		}
@@ -265,6 +268,7 @@ func (w *Writer) stop(reason error) {
 // tick never stops a stalled writer: without etcd, no other could be started when its stores return.
 func (w *Writer) tick() {
 	w.tickBarriers()
+	w.answerCaptionWaiters()
 	w.sendRecords()
 	w.probeForLoss()
 	w.commitRecords()
@@ -276,6 +280,7 @@ func (w *Writer) tick() {
 
 // updateState proposes a change of the members, the sequence limit, the ladder or the end mark, if one is due.
 func (w *Writer) updateState() {
+	w.answerCaptionWaiters()
 	state, last := w.channel.state, w.lastAppended
 	if !state.IsClosing && len(w.followers) < len(state.Members) {
 		w.channel.propose(state.retainHolders().setMembers(slices.DeleteFunc(slices.Clone(state.Members), func(member Member) bool {
@@ -287,6 +292,7 @@ func (w *Writer) updateState() {
 	}
 	isLimitNear := state.isSequenceLimitNear(last.Sequence) || !w.canSendDiscontinuity(last.DiscontinuityCount)
 	isCurrent := state.IsEnded() == w.isEndCommitted() && state.StreamKeyID == w.newestStreamKeyID && slices.Equal(state.Ladder, last.Ladder)
+	isCurrent = isCurrent && w.captions.isRecorded(state)
 	if !isLimitNear && isCurrent && (state.Phase == PhaseUnlisted) == w.isUnlisted && state.Source == w.newestSource && !state.hasUnrecordedEvents(w.lastCommitted) {
 		return
 	}
@@ -299,7 +305,7 @@ func (w *Writer) updateState() {
 	if w.isUnlisted {
 		next = next.changeBroadcast(playlistsUnlisted{})
 	}
-	w.channel.propose(next)
+	w.channel.propose(w.captions.recordCaptions(next))
 }
 
 // isStalled reports whether another origin would be a better writer. One that can replace its stores gets longer,

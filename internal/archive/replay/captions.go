@@ -18,10 +18,20 @@ func findRendition(recording *archive.Recording, name string) (media.Rung, error
 }
 
 // loadCaptions returns a segment's WebVTT file, for which the index suffices.
-func (s *Service) loadCaptions(ctx context.Context, id archive.RecordingID, segment *archive.Segment) (*httpserver.Response, error) {
-	key := mediaKey{id, kindCaptions, hls.CaptionsName, getSegmentName(segment), segment.IsMissing}
+func (s *Service) loadCaptions(ctx context.Context, recording *archive.Recording, segment *archive.Segment) (*httpserver.Response, error) {
+	captions, err := recording.ListCaptions(ctx, segment)
+	if err != nil {
+		return nil, err
+	}
+	key := captionsKey{mediaKey{recording.ID, kindCaptions, hls.CaptionsName, getSegmentName(segment), segment.IsMissing}, len(captions)}
 	return s.loadResponse(ctx, key, func(context.Context) ([]httpserver.Field, []byte, error) {
 		fields := buildFields(hls.CaptionsContentType, selectMediaLifetime(segment), httpserver.Field{Name: "X-Content-Type-Options", Value: "nosniff"})
-		return fields, hls.RenderCaptions(segment.Captions, segment.MediaTime), nil
+		return fields, hls.RenderCaptions(captions, segment.MediaTime), nil
 	})
+}
+
+// captionsKey changes when a caption whose record is lost is added to a segment.
+type captionsKey struct {
+	mediaKey
+	captionCount int
 }

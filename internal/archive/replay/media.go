@@ -36,7 +36,7 @@ func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, r
 		return nil, errNotRecorded
 	}
 	if request.kind == kindCaptions {
-		return s.loadCaptions(ctx, recording.ID, segment)
+		return s.loadCaptions(ctx, recording, segment)
 	}
 	selected := source{request.rung, segment.FindInitSection(request.rung), segment.FindExtent(request.rung)}
 	whole, err := s.loadSource(ctx, recording.ID, segment, selected, request.kind)

@@ -182,7 +182,7 @@ func (w *playlistWriter) appendSegment(segment *archive.Segment) {
 // isListedInPlaylist keeps one revision a second of a cue that has had many, such as an auction. The history has them all.
 func isListedInPlaylist(cue *media.Cue) bool {
 	const maxUnthinnedRevision = 100
-	return !cue.IsSuperseded() || cue.Revision <= maxUnthinnedRevision || cue.StartDate.Unix() != cue.EndDate.Unix()
+	return !cue.IsSuperseded() || cue.Revision%media.RevisionReserve <= maxUnthinnedRevision || cue.StartDate.Unix() != cue.EndDate.Unix()
 }
 
 func (w *playlistWriter) appendTail(cues []media.Cue, isFinal bool) {

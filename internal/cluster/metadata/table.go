@@ -151,6 +151,13 @@ func (t *Table[T]) BuildClearing() Clause {
 	}}
 }
 
+// BuildClearingBefore returns the Clause that deletes the keys of the table that sort before endKey.
+func (t *Table[T]) BuildClearingBefore(endKey string) Clause {
+	clause := t.BuildClearing()
+	clause.operation.GetRequestDeleteRange().RangeEnd = []byte(t.prefix + endKey)
+	return clause
+}
+
 // CompareAndSwap writes value, and applies others, if the key's revision is expectedRevision, where 0 means that it
 // does not exist. It returns the key's entry afterwards: the new one if isSwapped, and otherwise the one that prevented
 // the write.

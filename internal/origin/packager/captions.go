@@ -24,6 +24,8 @@ const (
 	maxCaptionTextSize = 4 << 10
 	// maxCaptionDateOffset bounds the distance of a start date from the present. It refuses a date with the wrong time zone.
 	maxCaptionDateOffset = time.Minute
+	// maxInheritedCaptionAge bounds the outage through which a repetition is recognized. etcd keeps a broadcast's last captions for any time.
+	maxInheritedCaptionAge = 10 * time.Minute
 )
 
 // CaptionCommand adds a caption. One without a StartDate, or with one that has passed, starts with the next record.
@@ -94,6 +96,7 @@ func (p *Packager) takeCaptions(header *media.Header) (captions []media.Caption)
 			}
 		}
 	}
+	captions = p.inheritCaptions(captions, header)
 	for _, pending := range p.pendingCaptions {
 		accepted, err := pending.command, error(nil)
 		if index := findCaption(captions, accepted.ID); index >= 0 {
@@ -108,6 +111,48 @@ func (p *Packager) takeCaptions(header *media.Header) (captions []media.Caption)
 	}
 	p.pendingCaptions = nil
 	startCaptions(captions, header)
+	return captions
+}
+
+// captionInheritance describes what a new timeline has taken from the lost one.
+type captionInheritance struct {
+	// inheritedPosition is that of the lost record from which inheritedCaptions are.
+	inheritedPosition media.Position
+	inheritedCaptions []media.Caption
+}
+
+// inheritCaptions returns captions with those of the lost timeline, as etcd has them or a newer record, which can be loaded at any time. One
+// that has started there is not shown again, and only its repetitions are recognized.
+func (p *Packager) inheritCaptions(captions []media.Caption, header *media.Header) []media.Caption {
+	if p.config.Last != nil || len(p.config.InheritedLadder) == 0 {
+		return captions
+	}
+	var lost *media.Header
+	if p.config.FindLostRecord != nil {
+		lost = p.config.FindLostRecord()
+	}
+	previous := p.inheritedCaptions
+	switch {
+	case lost != nil && p.config.InheritedCaptionPosition.IsBefore(lost.Position) && p.inheritedPosition.IsBefore(lost.Position):
+		p.captionInheritance = captionInheritance{lost.Position, media.AbridgeCaptions(lost.Captions)}
+		p.declareCaptionLanguage(cmp.Or(p.session.ladder.GetCaptionLanguage(), lost.Ladder.GetCaptionLanguage()))
+	case p.last == nil:
+		p.inheritedCaptions = p.config.InheritedCaptions
+	default:
+		return captions
+	}
+	captions = slices.DeleteFunc(captions, func(caption media.Caption) bool {
+		return !caption.HasStarted && slices.ContainsFunc(previous, caption.IsSameCaption)
+	})
+	for _, caption := range p.inheritedCaptions {
+		if caption.HasStarted = caption.Text == ""; caption.HasStarted {
+			caption.MediaTime = header.MediaTime - media.DurationToTicks(caption.Duration)
+		}
+		isObsolete := caption.HasStarted && header.CaptureDate.Sub(caption.StartDate) > maxInheritedCaptionAge
+		if !isObsolete && findCaption(captions, caption.ID) < 0 {
+			captions = append(captions, caption)
+		}
+	}
 	return captions
 }
 

@@ -195,6 +195,7 @@ func (l cueList) updateCue(index int, command CueCommand, dates commandDates) (c
 	ended := l.endCue(index, media.CueUpdated, dates)
 	ended[index].Tracking = media.CueTracking{EndRecordDate: ended[index].Tracking.EndRecordDate}
 	next.StartDate, next.Tracking = ended[index].EndDate, tracking
+	next.Revision, next.Tracking.SkippedRevisionCount = next.Revision+tracking.SkippedRevisionCount, 0
 	return ended.addRevision(next, current.FirstStartDate())
 }
 

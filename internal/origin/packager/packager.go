@@ -34,6 +34,9 @@ type Config struct {
 	InheritedCues   []media.Cue
 	InheritedLadder media.Ladder
 	InheritedSource media.Source
+	// InheritedCaptions are abridged. A lost record replaces them if it follows InheritedCaptionPosition.
+	InheritedCaptions        []media.Caption
+	InheritedCaptionPosition media.Position
 	// FencedDuration is a lower bound on the time since that timeline's last record.
 	FencedDuration time.Duration
 	// FindLostRecord, unless it is nil, returns the newest part or gap from before a new timeline, or nil if none is loaded.
@@ -94,6 +97,7 @@ type Packager struct {
 	pendingCues      []pendingCue
 	pendingCaptions  []pendingCaption
 	outputs          []Output
+	captionInheritance
 	commandHistory
 	// earlierDroppedCount counts the video frames that earlier sessions dropped.
 	earlierDroppedCount int

@@ -10,7 +10,7 @@ import (
 )
 
 // OutboxTableName names the etcd table of undelivered events. A key is a channel's name, a slash and a suffix that orders the
-// channel's batches. Each is written once, and deleted when its events have been delivered.
+// channel's batches. Each is written once, and deleted when its events have been delivered. HistoryKeyPrefix starts the other keys.
 const OutboxTableName = "webhook-events"
 
 // EventBatch holds the events of one change of a log state.
@@ -20,10 +20,11 @@ type EventBatch struct {
 	ChannelID uint64 `json:"channel_id,string,omitempty"`
 }
 
-// BuildOutboxWrites returns the write, if any, that adds a swap's events to the outbox. It belongs in the swap's transaction.
+// BuildOutboxWrites returns the writes, if any, that add a swap's events and captions to the outbox. They belong in the swap's transaction.
 func BuildOutboxWrites(states *States, swap partlog.StateSwap) ([]metadata.Clause, error) {
-	if len(swap.Events) == 0 {
-		return nil, nil
+	writes, err := buildHistoryWrites(states, swap)
+	if len(swap.Events) == 0 || err != nil {
+		return writes, err
 	}
 	// Only one swap replaces a revision. The letter orders the key after those of earlier releases and of their migration.
 	key := fmt.Sprintf("%s/r%019d", swap.Channel, swap.Revision)
@@ -32,7 +33,7 @@ func BuildOutboxWrites(states *States, swap partlog.StateSwap) ([]metadata.Claus
 		batch.ChannelID = swap.Previous.ChannelID
 	}
 	write, err := metadata.NewTable[EventBatch](states.GetClient(), OutboxTableName).BuildPut(key, batch)
-	return []metadata.Clause{write}, err
+	return append(writes, write), err
 }
 
 // SetOutboxFull changes a state's IsOutboxFull.

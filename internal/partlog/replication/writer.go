@@ -72,6 +72,18 @@ func (w *Writer) ListUnrecordedEvents() []media.Event {
 	return nil
 }
 
+// WaitForCaption reports whether etcd has recorded a committed caption. It waits for a second at most, and not while etcd is unavailable.
+func (w *Writer) WaitForCaption(caption media.Caption) bool {
+	results := make(chan bool, 1)
+	w.service.queueWriterChange(func() { w.log.AwaitCaption(caption, func(isRecorded bool) { results <- isRecorded }) })
+	select {
+	case isRecorded := <-results:
+		return isRecorded
+	case <-w.done:
+		return false
+	}
+}
+
 // Stalled is signalled repeatedly while the writer cannot commit. The caller then disconnects its encoder, whose next
 // origin takes the channel over if it can. The writer keeps trying, and Acquire returns it again if it recovers.
 func (w *Writer) Stalled() <-chan struct{} { return w.stalled }
