@@ -7,7 +7,7 @@ images:
   pullSecrets: []
 
 # Each name is a value of the nodes' label topology.kubernetes.io/zone, such as [{name: a}, {name: b}, {name: c}].
-# Add `region` to each if the zones are far apart.
+# Add `region` to each if the zones are far apart. A region needs two origins: two zones, or roles.origin.replicasPerZone of 2.
 zones: []
 
 # The routers' load balancer, such as live.example.com.

@@ -339,10 +339,10 @@ func TestChannelWithTwoStoresInOneZoneIsUnderReplicated(t *testing.T) {
 			metadatatest.RunInBackground(t, metadata.NewRegistration(f.etcd.NewClient(t), node).Run)
 			f.reports[name], state.Members = new(status.Report), append(state.Members, partlog.Member{Name: name, BootID: node.BootID})
 		}
-		waitUntil(t, func() bool { return !f.isUnderReplicated(state, listZones(2)) })
-		assert.True(t, f.isUnderReplicated(state, listZones(3)))
+		waitUntil(t, func() bool { return !f.isUnderReplicated(state, listZones(2), nil) })
+		assert.True(t, f.isUnderReplicated(state, listZones(3), nil))
 		delete(f.reports, "a2")
-		assert.True(t, f.isUnderReplicated(state, listZones(2)))
+		assert.True(t, f.isUnderReplicated(state, listZones(2), nil))
 	})
 }
 

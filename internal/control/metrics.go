@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"vaselka/internal/cluster/status"
@@ -64,6 +66,8 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		originZones[node.Region][node.Zone] = true
 	}
+	nodes := c.api.describeNodes().Nodes
+	storeCounts := calculateRegionStoreCounts(nodes)
 	var total, withHealthyHost status.Audience
 	trees := c.api.buildTrees("")
 	for _, entry := range c.api.Channels.ListCached() {
@@ -75,7 +79,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		if total.Add(audience); health.State != admin.HealthHost {
 			withHealthyHost.Add(audience)
 		}
-		if len(state.IncompleteStores) > 0 || state.IsLive() && c.api.isUnderReplicated(state, originZones) {
+		if len(state.IncompleteStores) > 0 || state.IsLive() && c.api.isUnderReplicated(state, originZones, storeCounts) {
 			underReplicatedCount++
 		}
 	}
@@ -98,7 +102,6 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(stallShareDescription, float64(countAlertingStalls(withHealthyHost))/float64(max(withHealthyHost.PlayerReportCount, minReportCount)))
 
 	viewerCount, capacity, nodeCounts := 0, 0, map[[2]string]float64{}
-	nodes := c.api.describeNodes().Nodes
 	collectRegionMetrics(nodes, sendGauge)
 	for _, node := range nodes {
 		nodeCounts[[2]string{string(node.Role), string(node.State)}]++
@@ -128,8 +131,7 @@ func countAlertingStalls(audience status.Audience) int {
 }
 
 // isUnderReplicated counts a store only while it reports, because its registration outlasts it by seconds.
-func (a *API) isUnderReplicated(state partlog.State, zonesByRegion map[string]map[string]bool) bool {
-	const expectedCount = 3
+func (a *API) isUnderReplicated(state partlog.State, zonesByRegion map[string]map[string]bool, storeCountsByRegion map[string]int) bool {
 	runningCount, zones := 0, map[string]bool{}
 	for _, member := range state.Members {
 		if node, _ := a.Directory.FindNode(member.Name); node.BootID == member.BootID && a.GetReport(member.Name) != nil {
@@ -138,5 +140,6 @@ func (a *API) isUnderReplicated(state partlog.State, zonesByRegion map[string]ma
 		}
 	}
 	writer, _ := a.Directory.FindNode(state.WriterName())
+	expectedCount := cmp.Or(storeCountsByRegion[writer.Region], maxStoreCount)
 	return runningCount < expectedCount || len(zones) < min(expectedCount, len(zonesByRegion[writer.Region]))
 }

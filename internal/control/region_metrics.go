@@ -3,6 +3,7 @@ package control
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 )
 
@@ -31,4 +32,22 @@ func collectRegionMetrics(nodes []admin.Node, sendGauge func(description *promet
 		sendGauge(regionViewersDescription, totals.viewerCount, region)
 		sendGauge(regionCapacityDescription, totals.capacity, region)
 	}
+}
+
+// A channel has between minStoreCount and maxStoreCount stores, on distinct machines.
+const minStoreCount, maxStoreCount = 2, 3
+
+// calculateRegionStoreCounts returns the number of stores that a channel can have in each named region. Origins that are down count too.
+func calculateRegionStoreCounts(nodes []admin.Node) map[string]int {
+	machines, counts := map[[2]string]bool{}, map[string]int{}
+	for _, node := range nodes {
+		if key := [2]string{node.Region, node.Machine}; node.Role == topology.RoleOrigin && node.Region != "" && !machines[key] {
+			machines[key] = true
+			counts[node.Region]++
+		}
+	}
+	for region, count := range counts {
+		counts[region] = min(max(count, minStoreCount), maxStoreCount)
+	}
+	return counts
 }

@@ -74,7 +74,7 @@ func (a *API) updateRegion(request *http.Request, patch admin.RegionPatch) (admi
 		case wasDrained:
 			return drained, nil
 		case !slices.ContainsFunc(names, canTakeOver):
-			return nil, newError(http.StatusConflict, "no other region can take over from %q, expected one with two origins and each of its other roles up", name)
+			return nil, newError(http.StatusConflict, "no other region can take over from %q, expected one with two origins whose disks work, and each of its other roles up", name)
 		}
 		return append(drained, name), nil
 	})
@@ -83,7 +83,7 @@ func (a *API) updateRegion(request *http.Request, patch admin.RegionPatch) (admi
 	return region, err
 }
 
-// canServeShows reports whether a region has two origins up, and a node of each role that hosts and viewers use in the replaced one.
+// canServeShows reports whether a region has two machines whose origins are up and have working disks, and a node of each role that hosts and viewers use in the replaced one.
 func (a *API) canServeShows(region, replacedRegion string) bool {
 	countUp := func(role topology.Role, name string) (count int) {
 		for _, node := range a.Directory.ListNodes(role) {
@@ -94,7 +94,11 @@ func (a *API) canServeShows(region, replacedRegion string) bool {
 		return count
 	}
 	isLacking := func(role topology.Role) bool { return countUp(role, replacedRegion) > 0 && countUp(role, region) == 0 }
-	return countUp(topology.RoleOrigin, region) >= 2 && topology.ListRegionOrigins(a.Directory, region) != nil &&
+	working := slices.DeleteFunc(slices.Clone(a.Directory.ListNodes(topology.RoleOrigin)), func(node topology.Node) bool {
+		report := a.GetReport(node.Name)
+		return report == nil || report.DiskFault != ""
+	})
+	return topology.SelectRegionOrigins(working, region) != nil &&
 		!slices.ContainsFunc([]topology.Role{topology.RoleIngest, topology.RoleEdge, topology.RoleRouter, topology.RoleArchiver}, isLacking)
 }
 

@@ -29,6 +29,9 @@ func TestRegionsAreChecked(t *testing.T) {
 			return err
 		}
 		require.ErrorContains(t, setDrained("eats", true), `no node has the region "eats"`)
+		f.reports["origin-2"].DiskFault = "is full"
+		require.ErrorContains(t, setDrained("east", true), "no other region can take over")
+		f.reports["origin-2"].DiskFault = ""
 		require.NoError(t, setDrained("east", true))
 		require.NoError(t, setDrained("east", true))
 		require.ErrorContains(t, setDrained("west", true), "no other region can take over")
@@ -43,4 +46,12 @@ func TestRegionsAreChecked(t *testing.T) {
 		_, err = f.client.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{Region: new("eats")})
 		require.ErrorContains(t, err, `region is "eats", which has no origin`)
 	})
+}
+
+func TestChannelsOfARegionWithTwoMachinesNeedTwoStores(t *testing.T) {
+	var nodes []admin.Node
+	for _, origin := range [][2]string{{"small", "a"}, {"small", "a"}, {"small", "b"}, {"large", "c"}, {"large", "d"}, {"large", "e"}, {"large", "f"}, {"", "g"}} {
+		nodes = append(nodes, admin.Node{Node: topology.Node{Role: topology.RoleOrigin, Region: origin[0], Machine: origin[1]}})
+	}
+	require.Equal(t, map[string]int{"small": 2, "large": 3}, calculateRegionStoreCounts(nodes))
 }

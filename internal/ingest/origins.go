@@ -4,14 +4,20 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/origin/native"
+	"vaselka/internal/transport/wait"
 )
+
+// regionListInterval is how often a native encoder's connection checks whether its list of regions has changed.
+const regionListInterval = 500 * time.Millisecond
 
 // listOrigins returns the origins to publish a channel to, in order of preference: this node if it is one, and then the
 // channel's rendezvous order. A host that moves to another ingest node of the region thus keeps its writer. Other regions are listed,
 // nearest first, only if this one has no origin, because a failover would otherwise reach them before it has tried each origin here.
+// An origin of a region that cannot carry the show passes it on.
 func (s *Server) listOrigins(channel string) []topology.Node {
 	ranked := topology.PreferRegion(s.Self.Region, topology.RankNodes(channel, s.Directory.ListNodes(topology.RoleOrigin)))
 	origins := slices.DeleteFunc(ranked, func(node topology.Node) bool {
@@ -26,6 +32,27 @@ func (s *Server) listOrigins(channel string) []topology.Node {
 		return slices.Insert(origins, 0, s.Self)
 	}
 	return origins
+}
+
+// listDistantOrigins returns the origins of the other regions, in turns that start with the nearest.
+func (s *Server) listDistantOrigins(channel string) []topology.Node {
+	origins := slices.DeleteFunc(slices.Clone(s.Directory.ListNodes(topology.RoleOrigin)), func(node topology.Node) bool {
+		return node.IsDraining || node.Region == s.Self.Region
+	})
+	origins = topology.RankNodes(channel, origins)
+	s.distances.sortByDistance(origins)
+	return topology.InterleaveZones(origins, func(node topology.Node) string { return node.Region })
+}
+
+// sendRegionChanges keeps an encoder's list of regions current until ctx ends. It cannot ask for one when its region has failed.
+func (s *Server) sendRegionChanges(ctx context.Context, encoder *native.EncoderConn, channel string, nodes []topology.Node) {
+	for wait.Sleep(ctx, regionListInterval) {
+		// The directory returns the same slice until it changes.
+		if current := s.Directory.ListNodes(s.Self.Role); len(current) != len(nodes) || len(nodes) > 0 && &current[0] != &nodes[0] {
+			nodes = current
+			encoder.SendRegions(s.listRegions(channel))
+		}
+	}
 }
 
 // listRegions returns the ingest addresses of the nodes that have this node's role, with its own region first.
@@ -60,7 +87,9 @@ func (h nativeHandler) ServeEncoder(ctx context.Context, encoder *native.Encoder
 	}
 	hello.Channel, hello.HostSession, hello.HostRegion = accepted.channel, s.describeHostSession(), s.Self.Region
 	if hello.RequestsRegions && s.Self.Region != "" {
+		nodes := s.Directory.ListNodes(s.Self.Role)
 		encoder.SendRegions(s.listRegions(hello.Channel))
+		go s.sendRegionChanges(ctx, encoder, hello.Channel, nodes)
 	}
 	if s.Origin != nil {
 		return s.Origin.ServeEncoder(ctx, encoder)
@@ -70,6 +99,21 @@ func (h nativeHandler) ServeEncoder(ctx context.Context, encoder *native.Encoder
 		return errors.New("no origin is registered")
 	}
 	// The encoder fails over by itself, so each of its attempts gets the next origin, and a drain can disconnect it.
-	target := origins[(hello.Attempt-1)%uint64(len(origins))]
-	return encoder.Proxy(s.drainContext, native.Peer{Address: target.PeerAddress, IsDistant: target.Region != s.Self.Region}, s.PeerDialer)
+	proxyTo := func(nodes []topology.Node, offset int) error {
+		target := nodes[(hello.Attempt-1+uint64(offset))%uint64(len(nodes))]
+		return encoder.Proxy(s.drainContext, native.Peer{Address: target.PeerAddress, IsDistant: target.Region != s.Self.Region}, s.PeerDialer)
+	}
+	err := proxyTo(origins, 0)
+	if err == nil {
+		return nil
+	}
+	// The encoder takes this node's answer for that of a working region, so the node looks for another if no origin accepts a connection.
+	distant := s.listDistantOrigins(hello.Channel)
+	for offset := 1; err != nil && len(distant) > 0 && offset < min(len(origins), native.MaxHomeAttemptCount); offset++ {
+		err = proxyTo(origins, offset)
+	}
+	if err != nil && len(distant) > 0 {
+		err = proxyTo(distant, 0)
+	}
+	return err
 }

@@ -42,15 +42,16 @@ func (s *Server) publishSource(ctx context.Context, encoder credentials, source 
 
 func (s *Server) buildPublisherConfig(encoder credentials) native.PublisherConfig {
 	return native.PublisherConfig{
-		Channel:           encoder.channel,
-		StreamKey:         encoder.streamKey,
-		Region:            s.Self.Region,
-		IsBackup:          encoder.isBackup,
-		HasDates:          true,
-		PeerDialer:        s.PeerDialer,
-		Logger:            s.Logger,
-		OnAcknowledgement: func(native.Acknowledgement) { s.isolation.hasContact.Store(true) },
-		ListOrigins:       func() []topology.Node { return s.listOrigins(encoder.channel) },
+		Channel:            encoder.channel,
+		StreamKey:          encoder.streamKey,
+		Region:             s.Self.Region,
+		IsBackup:           encoder.isBackup,
+		HasDates:           true,
+		PeerDialer:         s.PeerDialer,
+		Logger:             s.Logger,
+		OnAcknowledgement:  func(native.Acknowledgement) { s.isolation.hasContact.Store(true) },
+		ListOrigins:        func() []topology.Node { return s.listOrigins(encoder.channel) },
+		ListDistantOrigins: func() []topology.Node { return s.listDistantOrigins(encoder.channel) },
 	}
 }
 

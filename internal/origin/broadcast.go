@@ -176,6 +176,7 @@ func (b *broadcast) run() {
 		case <-b.authorizationChecks:
 			b.mutex.Lock()
 			b.checkAuthorization()
+			b.moveToItsRegion(b.time())
 		case <-b.writer.Stalled():
 			b.mutex.Lock()
 			b.handleStall(b.time())

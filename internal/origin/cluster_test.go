@@ -63,13 +63,18 @@ func startClusterWithIdleTimeout(t *testing.T, timeout time.Duration) *cluster {
 }
 
 func startClusterOnEtcd(t *testing.T, timeout time.Duration, etcd *metadatatest.Etcd) *cluster {
+	return startClusterInRegions(t, timeout, etcd, make([]string, 4))
+}
+
+// startClusterInRegions starts one origin for each entry of regions.
+func startClusterInRegions(t *testing.T, timeout time.Duration, etcd *metadatatest.Etcd, regions []string) *cluster {
 	c := &cluster{idleTimeout: timeout, etcd: etcd, records: map[string][]*media.Record{}}
 	client := c.etcd.NewClient(t)
 	c.channels, c.states = metadata.NewChannels(client), replication.NewStates(client)
 	require.NoError(t, c.channels.MarkPopulated(t.Context()))
 	var directories []*metadata.Directory
-	for index := range 4 {
-		directories = append(directories, c.startNode(t, fmt.Sprint("origin-", index)))
+	for index, region := range regions {
+		directories = append(directories, c.startNodeInRegion(t, fmt.Sprint("origin-", index), region))
 	}
 	for _, directory := range directories {
 		waitUntil(t, func() bool { return len(directory.ListNodes(topology.RoleOrigin)) == len(c.nodes) })
@@ -78,9 +83,13 @@ func startClusterOnEtcd(t *testing.T, timeout time.Duration, etcd *metadatatest.
 }
 
 func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
+	return c.startNodeInRegion(t, name, "")
+}
+
+func (c *cluster) startNodeInRegion(t *testing.T, name, region string) *metadata.Directory {
 	peerListener, ingestListener := memnet.Listen(t), &pausableListener{Listener: memnet.Listen(t)}
 	n := &node{ingestListener: ingestListener, Node: topology.Node{
-		Name: name, Role: topology.RoleOrigin, BootID: rand.Uint64(), Machine: name, Zone: name,
+		Name: name, Role: topology.RoleOrigin, BootID: rand.Uint64(), Machine: name, Zone: name, Region: region,
 		PeerAddress: peerListener.Addr().String(), IngestAddress: ingestListener.Addr().String(),
 	}}
 	client, logger := c.etcd.NewClient(t), slog.New(slog.DiscardHandler)

@@ -161,11 +161,17 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 	if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote && !encoder.IsForwarded {
 		s.metrics.forwardedCount.Inc()
 		defer s.metrics.forwardedCount.Dec()
-		return encoder.Forward(s.drainContext, native.Peer{Address: remote.Node.PeerAddress, IsDistant: remote.Node.Region != s.config.Self.Region}, s.config.PeerDialer)
+		peer := native.Peer{Address: remote.Node.PeerAddress, IsDistant: remote.Node.Region != s.config.Self.Region}
+		if remote.IsDetour && encoder.Hello.HostRegion == s.config.Self.Region { // No other region proxies it again, so there is no loop.
+			return encoder.Proxy(s.drainContext, peer, s.config.PeerDialer)
+		}
+		return encoder.Forward(s.drainContext, peer, s.config.PeerDialer)
 	}
 	switch {
 	case errors.Is(err, partlog.ErrAtCapacity):
 		return native.NewRefusal(native.ReasonAtCapacity, "%v", err)
+	case errors.Is(err, partlog.ErrRegionMayBeCutOff) && encoder.Hello.HasDates: // ReasonIsolated makes an adapter disconnect its host.
+		return err
 	case errors.Is(err, partlog.ErrRegionCutOff):
 		return native.NewRefusal(native.ReasonIsolated, "%v", err)
 	case errors.Is(err, partlog.ErrPending):

@@ -3,13 +3,15 @@ package origin
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/origin/native"
 )
 
-// A broadcast belongs in the region that its channel's settings name, or else in that of its host. See journal/moving-hosts.md.
+// A broadcast belongs in the region that its channel's settings name, or else in that of its host, provided that the region is fit.
+// See journal/moving-hosts.md.
 
 const (
 	// hostFollowDelay is how long a host must have been in another region before the broadcast follows it.
@@ -45,7 +47,7 @@ func (p *placement) selectHandoverRegion(ownRegion, configuredRegion, hostRegion
 	return region
 }
 
-// moveToItsRegion runs after each commit.
+// moveToItsRegion runs after each commit, and after each change of the channel's settings.
 func (b *broadcast) moveToItsRegion(now time.Time) {
 	config, hostRegion := &b.service.config, ""
 	if config.Self.Region == "" || b.isOver() {
@@ -53,18 +55,26 @@ func (b *broadcast) moveToItsRegion(now time.Time) {
 	} else if b.session.conn != nil {
 		hostRegion = b.session.conn.Hello.HostRegion
 	}
-	region := b.placement.selectHandoverRegion(config.Self.Region, config.Channels.Cached(b.writer.Channel).Value.Settings.Region, hostRegion, now)
-	if region != "" && topology.ListRegionOrigins(config.Directory, region) != nil {
+	configuredRegion := b.service.filterFitRegion(config.Channels.Cached(b.writer.Channel).Value.Settings.Region)
+	if region := b.placement.selectHandoverRegion(config.Self.Region, configuredRegion, b.service.filterFitRegion(hostRegion), now); region != "" {
 		b.logger.Info("handing the broadcast over to another region", "region", region)
 		b.writer.HandOverToRegion(region)
 	}
+}
+
+// filterFitRegion returns region if it is this node's or can take a show over, and otherwise "". The log itself leaves an unfit region.
+func (s *Service) filterFitRegion(region string) string {
+	if region != s.config.Self.Region && !slices.Contains(s.config.Replication.ListFitRegions(), region) {
+		return ""
+	}
+	return region
 }
 
 // proxyToRegion passes an encoder from its host's region to the one that its channel's settings name. It returns false if the
 // encoder must be served here, as when that region does not answer.
 func (s *Service) proxyToRegion(ctx context.Context, encoder *native.EncoderConn, region string) (isServed bool) {
 	hello := &encoder.Hello
-	if region == "" || region == s.config.Self.Region || hello.HostRegion != s.config.Self.Region || encoder.IsForwarded || s.findBroadcast(hello.Channel) != nil {
+	if s.filterFitRegion(region) == "" || region == s.config.Self.Region || hello.HostRegion != s.config.Self.Region || encoder.IsForwarded || s.findBroadcast(hello.Channel) != nil {
 		return false
 	}
 	origins := topology.RankNodes(hello.Channel, topology.ListRegionOrigins(s.config.Directory, region))

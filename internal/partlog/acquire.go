@@ -33,9 +33,14 @@ var ErrStaleChannel = fmt.Errorf("%w: the origin does not have the channel's new
 // RemoteWriterError is the result of an Acquire when another origin is the writer and can commit.
 type RemoteWriterError struct {
 	NodeName string
+	// IsDetour reports that the origin, which is in another region, need not be the writer. Unlike this one, it can reach or become it.
+	IsDetour bool
 }
 
 func (e *RemoteWriterError) Error() string {
+	if e.IsDetour {
+		return fmt.Sprintf("the channel is served through origin %q in another region", e.NodeName)
+	}
 	return fmt.Sprintf("the channel's writer is origin %q", e.NodeName)
 }
 
@@ -150,10 +155,12 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 	switch {
 	case c.state.ChannelID != 0 && c.state.ChannelID != request.ChannelID && c.state.ChannelID != request.SupersededID:
 		request.done(nil, &ChannelMismatchError{ChannelID: c.state.ChannelID})
-	case c.isLoaded && !isEnded && !request.IsEndRequest && c.node.areDisksFull():
+	case c.isLoaded && !isEnded && !request.IsEndRequest && c.node.areDisksFull() && !c.node.isEvacuating():
 		request.done(nil, errDisksFull)
 	case c.node.isRegionCutOff() && (!isWritable || w.isStalled()):
-		request.done(nil, ErrRegionCutOff)
+		request.done(nil, c.node.describeCutOff())
+	case isWritable && w.isStalled() && c.node.isEvacuating():
+		request.done(nil, c.evacuate())
 	case isWritable && w.isStalled():
 		request.done(nil, fmt.Errorf("%w: the local writer of %q cannot commit", ErrUnavailable, c.name))
 	case isWritable && (!w.isSuspended || request.IsEndRequest):
@@ -175,7 +182,7 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 	case isEnded: // The observed state may predate the request's broadcast.
 		c.node.environment.RequestStateConfirmation()
 		return false
-	case c.node.isNewlyPartitioned(): // It can neither forward nor take over, and the encoder's next origin may reach a working writer.
+	case c.node.isNewlyPartitioned() && !c.node.isEvacuating(): // It can neither forward nor take over, and the encoder's next origin may reach a working writer.
 		request.done(nil, fmt.Errorf("%w: origin %q reaches no other origin", ErrUnavailable, c.node.self.Name))
 	default:
 		return false

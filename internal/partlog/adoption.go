@@ -12,7 +12,7 @@ const adoptionDelay = failureTimeout * 3 / 2
 // adoptAbandonedChannels takes over the channels whose writer is gone and whose encoder has not come back, so that
 // viewers see the loss marked and the broadcast end.
 func (n *Node) adoptAbandonedChannels() {
-	if !n.areStatesFresh() || !n.canBecomeWriter() {
+	if !n.areStatesFresh() || !n.hasRegistered || !n.canBecomeWriter() && !n.isEvacuating() {
 		return
 	}
 	for _, c := range n.channels {

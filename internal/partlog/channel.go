@@ -43,6 +43,8 @@ type channel struct {
 	takeover     *takeover
 	repair       *windowRepair
 	acquisitions []acquisition
+
+	regionHandover regionHandover
 	// finalReport is set once this node, as the writer of the state's generation, has stopped committing in it.
 	finalReport *report
 	frozenAt    time.Duration
@@ -153,6 +155,9 @@ func (c *channel) enterGeneration(previous State) {
 	}
 	fencedDuration := c.takeover.measureFencedDuration()
 	c.takeover, c.finalReport, c.writerSeenAt = nil, nil, n.readClock()
+	if c.state.WriterName() != previous.WriterName() {
+		c.regionHandover = regionHandover{}
+	}
 	c.isReleasing = c.isReleasing && c.isNamedAsWriter() && c.state.Timeline == previous.Timeline
 	if c.replica != nil && c.replica.key.Generation < c.state.Generation {
 		c.replica = nil

@@ -113,8 +113,18 @@ func (w *Writer) selectFollower(isEligible func(*peer) bool) (selected *follower
 }
 
 func (c *channel) handleHandover(request *Message) {
-	if c.isLoaded && request.Key.Generation == c.state.Generation && c.takeover == nil && c.node.canBecomeWriter() && c.node.areStatesFresh() {
-		c.startTakeover(CauseHandover)
-		c.advance()
+	n := c.node
+	if !c.isLoaded || !c.state.HasWriter() || request.Key.Generation != c.state.Generation || !n.canBecomeWriter() || !n.areStatesFresh() ||
+		c.isDistant() && n.refusesDistantChannels() {
+		return
 	}
+	if c.takeover == nil && request.Sender.isSameProcess(c.state.Members[0]) {
+		c.startTakeover(CauseHandover)
+	} else if c.takeover == nil {
+		c.startTakeover(CauseAbandoned)
+	}
+	if c.isDistant() {
+		c.takeover.acceptRequest(request.Sender)
+	}
+	c.advance()
 }

@@ -31,6 +31,8 @@ type diskHealth struct {
 	progressAt time.Duration
 	slowAt     time.Duration
 	failedAt   time.Duration
+	// stalledAt is the last completion that followed failureTimeout without one.
+	stalledAt time.Duration
 	// lackedSpaceAt is the time of the last ObserveLackOfSpace.
 	lackedSpaceAt time.Duration
 	isFull        bool
@@ -56,6 +58,36 @@ func (n *Node) IsDiskBlocked() bool {
 	return n.disk.pendingCount > 0 && n.measureSilence(n.disk.progressAt) > blockedWriteThreshold
 }
 
+// isDiskLagging reports whether the write after a stall is slow too. Commits that depend on such a disk stop a show.
+func (n *Node) isDiskLagging() bool {
+	disk := &n.disk
+	return disk.pendingCount > 0 && disk.progressAt-disk.stalledAt < pingInterval && n.measureSilence(disk.progressAt) > slowWriteThreshold
+}
+
+// diskFaults is what a peer's messages have shown of its disk.
+type diskFaults struct {
+	// failedAt is the last message with HealthFailed, and previousFailedAt the last one of the failure before.
+	failedAt, previousFailedAt time.Duration
+	laggedAt                   time.Duration
+}
+
+func (f *diskFaults) record(previous Health, message *Message, now time.Duration) {
+	if message.IsDiskLagging {
+		f.laggedAt = now
+	}
+	if message.Health == HealthFailed {
+		if previous != HealthFailed {
+			f.previousFailedAt = f.failedAt
+		}
+		f.failedAt = now
+	}
+}
+
+// areRecurring reports whether the disk's next write is likely to stall or fail as well.
+func (f *diskFaults) areRecurring(now time.Duration) bool {
+	return now-f.laggedAt < HoldDownPeriod || now-f.failedAt < HoldDownPeriod && f.failedAt-f.previousFailedAt < RecoveryPeriod
+}
+
 // ObserveLackOfSpace suspends repairs for RecoveryPeriod, so that their copies do not fill the disk again.
 func (n *Node) ObserveLackOfSpace() { n.disk.lackedSpaceAt = n.readClock() }
 
@@ -64,7 +96,7 @@ func (n *Node) lacksSpace() bool {
 }
 
 // canBecomeWriter reports whether the node may take on another channel.
-func (n *Node) canBecomeWriter() bool { return n.health() <= HealthDegraded }
+func (n *Node) canBecomeWriter() bool { return n.hasRegistered && n.health() <= HealthDegraded }
 
 // writeEntry is Environment.WriteEntry with an update of the disk's health.
 func (n *Node) writeEntry(entry Entry, done func(error)) {
@@ -73,7 +105,9 @@ func (n *Node) writeEntry(entry Entry, done func(error)) {
 		disk.progressAt = startedAt
 	}
 	n.environment.WriteEntry(entry, func(err error) {
-		disk.pendingCount--
+		if disk.pendingCount--; n.measureSilence(disk.progressAt) > failureTimeout {
+			disk.stalledAt = n.readClock()
+		}
 		disk.progressAt = n.readClock()
 		if err != nil {
 			disk.failedAt = disk.progressAt

@@ -36,7 +36,7 @@ func (n *Node) maintainWriters() {
 			w.maintainRegionLease()
 			w.maintainRegionHandover()
 		}
-		if w.awaitsDistantSuccessor() || now-w.changedAt < suspicionTimeout {
+		if w.awaitsDistantSuccessor() || w.awaitsEvacuation() || now-w.changedAt < suspicionTimeout {
 			continue
 		}
 		w.updateCoverage()
@@ -158,14 +158,14 @@ func (n *Node) ListUndrainedChannels() (names []string) {
 }
 
 // IsDrained reports whether no window depends on the node, and it is in no open generation unless too few healthy peers remain to
-// replace it.
+// replace it and no other region can take over.
 func (n *Node) IsDrained() bool {
 	machineCount := n.countReplacementMachines()
-	if n.findDrainRegion() != "" {
+	if n.mayEvacuate() {
 		machineCount = copyCount
 	}
 	return machineCount == 0 || !slices.ContainsFunc(n.channels, func(c *channel) bool {
-		isMember := c.isMember() || c.replica != nil && c.replica.key.Generation > c.state.Generation
+		isMember := c.isMember() || c.replica != nil && c.replica.key.Generation > c.state.Generation || c.takeover != nil && c.isSwapping
 		return isMember && machineCount >= copyCount || c.isNeededForRepair()
 	})
 }

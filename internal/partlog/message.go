@@ -39,7 +39,7 @@ const (
 	// TypeWitnessQuery asks a member about its writer, and TypeWitnessReply has StatusOK if that has just had a quorum.
 	TypeWitnessQuery
 	TypeWitnessReply
-	// TypeHandover asks a node to take the generation over from its writer.
+	// TypeHandover asks a node to take the generation over from its writer. Another sender than the writer has found it unavailable.
 	TypeHandover
 
 	// TypeLocate asks a locator for a channel's writer, and TypeLocateReply has WriterName.
@@ -172,6 +172,10 @@ type Message struct {
 	// ReplyAddress is the sender's peer address, in TypePing. A node that has started without etcd knows no other.
 	ReplyAddress string
 	GrantAge     time.Duration
+	// IsRegionUnfit reports, in TypeRegionLeaseGrant, that the sender's region cannot carry a show.
+	IsRegionUnfit bool
+	// IsDiskLagging accompanies Health, and reports that one write of the sender's after another is slow.
+	IsDiskLagging bool
 }
 
 // visitFields defines the encoding of everything but Type and the record's payload.
@@ -202,6 +206,8 @@ func (m *Message) visitFields(f *codec.Fields) {
 	codec.List(f, 24, &m.Members, (*Member).visitFields)
 	codec.Int(f, 25, &m.GrantAge)
 	codec.Text(f, 26, &m.ReplyAddress)
+	f.Bool(27, &m.IsRegionUnfit)
+	f.Bool(28, &m.IsDiskLagging)
 }
 
 func (m *Member) visitFields(f *codec.Fields) {

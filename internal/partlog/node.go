@@ -56,12 +56,15 @@ type Node struct {
 	// absenceChecks is in order of arrival.
 	absenceChecks []absenceCheck
 
-	regionLeases regionLeases
-	regionGrants regionGrants
+	regionLeases  regionLeases
+	regionGrants  regionGrants
+	regionFitness regionFitness
 
 	disk       diskHealth
 	isDraining bool
-	congestion congestion
+	// hasRegistered reports that the directory has listed this process. Before that, no other node can reach it.
+	hasRegistered bool
+	congestion    congestion
 	writerEligibility
 	// stateConfirmedAt is a time such that the states that were watched before it reflect every earlier write to etcd.
 	stateConfirmedAt time.Duration
@@ -130,6 +133,7 @@ func (n *Node) Tick() {
 		n.endUnusedWatches()
 		n.expirePeerClocks()
 	}
+	n.updateRegionFitness()
 	n.expireAbsenceChecks()
 	n.maintainWriters()
 	n.admitTakeovers()
@@ -240,7 +244,7 @@ func (n *Node) channel(name string) *channel {
 }
 
 func (n *Node) send(nodeName string, message *Message) {
-	message.Sender, message.Health, message.QueueDelay = n.self, n.health(), n.GetQueueDelay()
+	message.Sender, message.Health, message.QueueDelay, message.IsDiskLagging = n.self, n.health(), n.GetQueueDelay(), n.isDiskLagging()
 	n.environment.Send(nodeName, message)
 }
 

@@ -43,6 +43,7 @@ type peer struct {
 	isEligibleWriter bool
 	isDiskFull       bool
 	health           Health
+	diskFaults       diskFaults
 	capacity         int
 	load             Load
 }
@@ -72,6 +73,7 @@ func (n *Node) SetOrigins(origins []topology.Node) {
 	ranked := make([]*peer, 0, len(origins))
 	for _, origin := range topology.RankNodes(n.self.Name, origins) {
 		if origin.Name == n.self.Name {
+			n.hasRegistered = n.hasRegistered || origin.BootID == n.self.BootID
 			continue
 		}
 		p := n.peersByName[origin.Name]
@@ -193,6 +195,7 @@ func (n *Node) observeSender(message *Message) {
 	if p == nil || p.BootID != message.Sender.BootID {
 		return
 	}
+	p.diskFaults.record(p.health, message, n.readClock())
 	p.health, p.queueDelay = message.Health, message.QueueDelay
 	p.isDisconnected = p.isDisconnected && !n.isDistant(p)
 	if message.Type == TypeProbe && message.Status == StatusOK {

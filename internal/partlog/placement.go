@@ -37,6 +37,8 @@ type candidate struct {
 	health Health
 	// fullDiskCount is 1 for a peer that stores only gaps and ends.
 	fullDiskCount int
+	// canCommit reports that the peer has had at worst slow writes or one fault, so that commits may depend on it.
+	canCommit bool
 	// excessCount is 1 for a peer that has no capacity for the channel.
 	excessCount int
 	// moveCount is 1 for a peer that is no member during a zone loss or an overload, when no store moves for balance alone.
@@ -47,8 +49,9 @@ type candidate struct {
 // placeMembers returns this node followed by the best one or two peers, or nil if no peer can be the second store.
 // assess lowers the health of peers about which the caller knows more than their pongs say.
 //
-// The members are on distinct machines. Peers are ranked by health, then by adding a zone, then by load. A new third
-// store is optional: it must be healthy and below its capacity, so that losing a zone does not overload the others.
+// The members are on distinct machines. The second is in another zone if any peer there can commit, even slowly. Otherwise peers
+// are ranked by health, then by adding a zone, then by load. A new third store is optional: it must be healthy and below its capacity,
+// so that losing a zone does not overload the others.
 func (c *channel) placeMembers(assess func(Member) Health) []Member {
 	candidates := c.listCandidates(assess)
 	members, chosen := []Member{c.node.self}, []topology.Node{c.node.config.Self}
@@ -67,9 +70,16 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 		if len(candidates) == 0 {
 			break
 		}
+		rankZone := func(option candidate) int {
+			if len(members) < copyCount && option.canCommit && option.Zone != chosen[0].Zone {
+				return 0
+			}
+			return 1
+		}
 		best := slices.MinFunc(candidates, func(a, b candidate) int {
 			return cmp.Or(
 				cmp.Compare(a.fullDiskCount, b.fullDiskCount),
+				cmp.Compare(rankZone(a), rankZone(b)),
 				cmp.Compare(a.health, b.health),
 				cmp.Compare(countInZone(chosen, a.Zone), countInZone(chosen, b.Zone)),
 				cmp.Compare(a.excessCount, b.excessCount),
@@ -95,6 +105,7 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 		if p.isDiskFull {
 			option.fullDiskCount = 1
 		}
+		option.canCommit = p.health <= HealthDegraded && assess(p.member()) == HealthGood && (n.isOverloaded() || !p.diskFaults.areRecurring(n.readClock()))
 		if c.state.findMember(p.Name) >= 0 {
 			if p.health == HealthDegraded && n.isOverloaded() {
 				option.health = assess(p.member())
@@ -110,7 +121,7 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 			random := float64(rand.NewPCG(c.seed, p.BootID).Uint64()>>11) / (1 << 53)
 			option.cost = float64(p.load.StoreCount) + random*(1+float64(min(len(n.peers), 3*candidateCount))/4)
 			if p.roundTrip-n.commonDelay > suspicionTimeout { // As a member, it would count as failed.
-				option.health = max(option.health, HealthDegraded)
+				option.health, option.canCommit = max(option.health, HealthDegraded), false
 			}
 			if p.countFreeSlots() <= 0 {
 				option.excessCount = 1

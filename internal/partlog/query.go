@@ -1,6 +1,9 @@
 package partlog
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // witnessedAge is the age up to which a writer's last confirmed round, and then its probe, shows that it works.
 const witnessedAge = probeInterval * 3 / 2
@@ -12,6 +15,8 @@ type writerQuery struct {
 	isWriterUnavailable bool
 	witnessesAskedAt    time.Duration
 	hasWitness          bool
+	// firstWitnessAt is the arrival of the first TypeWitnessReply.
+	firstWitnessAt time.Duration
 	// witnessedAt is when a member last reported that the writer works.
 	witnessedAt time.Duration
 }
@@ -54,7 +59,9 @@ func (t *takeover) isQueryOverdue() bool {
 		return false
 	}
 	if t.isDistant() {
-		return n.measureSilence(t.startedAt) >= distantQueryTimeout
+		// The writer's answer may need two more handshakes than that of the member which has asked for the takeover.
+		isReportedLost := t.delegatedAt != 0 && t.hasWitness && t.witnessedAt == 0 && n.measureSilence(t.firstWitnessAt) >= regionSilenceTimeout
+		return isReportedLost || n.measureSilence(t.startedAt) >= distantQueryTimeout
 	}
 	// The first ping proves nothing: it goes unanswered if it arrives before this node's registration does.
 	if p != nil && p.roundTrip != 0 && p.unansweredSince != 0 {
@@ -71,6 +78,7 @@ func (t *takeover) handleQueryReply(message *Message) {
 	c := t.channel
 	switch {
 	case message.Type == TypeWitnessReply:
+		t.firstWitnessAt = cmp.Or(t.firstWitnessAt, t.node.readClock())
 		if t.hasWitness = true; message.Status == StatusOK {
 			t.witnessedAt = t.node.readClock()
 		}

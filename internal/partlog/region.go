@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"vaselka/internal/cluster/topology"
 )
 
 // A generation's members are in its writer's region, so no commit waits for another. Origins elsewhere are peers that a node does not
@@ -16,12 +14,13 @@ const (
 	distantQueryTimeout = ProgressTimeout
 	// distantAdoptionDelay lets every origin in a channel's region have its turn first.
 	distantAdoptionDelay = 2 * ProgressTimeout
-	// regionHandoverTimeout is how long a writer asks one origin of another region to take over.
-	regionHandoverTimeout = 2 * ProgressTimeout
 )
 
 // ErrRegionCutOff is wrapped by the error of an Acquire on an origin that reaches neither another region nor etcd.
 var ErrRegionCutOff = fmt.Errorf("%w: the region is cut off from the others", ErrUnavailable)
+
+// ErrRegionMayBeCutOff is ErrRegionCutOff while the loss of one other region, with etcd's leader, would explain the silence too.
+var ErrRegionMayBeCutOff = fmt.Errorf("%w, unless etcd is electing a leader", ErrRegionCutOff)
 
 // isDistant reports whether p, which may be nil, is in another region.
 func (n *Node) isDistant(p *peer) bool { return p != nil && p.Region != n.config.Self.Region }
@@ -42,10 +41,13 @@ func (c *channel) findAdoptionDelay() time.Duration {
 }
 
 // awaitsDistantMembers reports whether a takeover from another region must not seal yet. It needs a connection to a member, or it would
-// only disturb a writer beyond a failed link. Unless the writer has asked for it, the channel's own region goes first.
+// only disturb a writer beyond a failed link. Unless it has asked for the takeover, the channel's own region goes first.
 func (t *takeover) awaitsDistantMembers() bool {
 	if !t.isDistant() || t.reports != nil {
 		return false
+	}
+	if name := t.findDetour(); name != "" && !t.reachesMember() {
+		t.channel.failAcquisitions(&RemoteWriterError{NodeName: name, IsDetour: true})
 	}
 	isOverdue := t.node.measureSilence(t.startedAt) >= distantQueryTimeout
 	isRemoved := slices.ContainsFunc(t.channel.state.Members, func(member Member) bool { return member.IsRemoved })
@@ -54,7 +56,7 @@ func (t *takeover) awaitsDistantMembers() bool {
 		t.channel.cancelTakeover(fmt.Errorf("%w: origin %q does not reach the stores in region %q", ErrUnavailable, t.node.self.Name, t.channel.state.Region))
 		return true
 	}
-	return !t.reachesMember() && !isRemoved || !isOverdue && t.cause != CauseHandover && t.channel.requestedChannelID() == t.channel.state.ChannelID
+	return !t.reachesMember() && !isRemoved || !isOverdue && t.cause != CauseHandover && t.delegatedAt == 0 && t.channel.requestedChannelID() == t.channel.state.ChannelID
 }
 
 // maySkipIntent reports whether the takeover seals without an intent, which between regions takes as long as all of its other steps.
@@ -78,65 +80,4 @@ func (n *Node) getIsolationTimeout() time.Duration {
 		return 2 * ProgressTimeout
 	}
 	return ProgressTimeout
-}
-
-// regionHandover is a writer's request that another region takes over.
-type regionHandover struct {
-	successorName string
-	requestedAt   time.Duration
-	attemptCount  int
-}
-
-// HandOverToRegion asks an origin of region to take the channel over, on the same timeline. The writer continues if none has after
-// regionHandoverTimeout, and a later call then asks the next origin.
-func (w *Writer) HandOverToRegion(region string) {
-	n, h := w.node, &w.regionHandover
-	if w.isStopped() || region == n.config.Self.Region || w.isHandingOverToRegion() {
-		return
-	}
-	// That region's ingest nodes try its origins in this order.
-	origins := slices.DeleteFunc(topology.RankNodes(w.Channel, n.origins), func(origin topology.Node) bool { return origin.Region != region || origin.IsDraining })
-	if len(origins) > 0 {
-		*h = regionHandover{origins[h.attemptCount%len(origins)].Name, n.readClock(), h.attemptCount + 1}
-	}
-}
-
-func (w *Writer) isHandingOverToRegion() bool {
-	return w.node.readClock()-w.regionHandover.requestedAt < regionHandoverTimeout
-}
-
-// awaitsDistantSuccessor reports whether the requested successor has sealed the generation, and its write to etcd is not overdue. A
-// takeover in this region would be faster, and undo the handover.
-func (w *Writer) awaitsDistantSuccessor() bool {
-	c := w.channel
-	return c.finalReport != nil && c.frozenAt-w.regionHandover.requestedAt < regionHandoverTimeout+distantQueryTimeout && w.node.readClock()-c.frozenAt < failureTimeout
-}
-
-// maintainRegionHandover repeats the request, because the successor must first load the state.
-func (w *Writer) maintainRegionHandover() {
-	n := w.node
-	if region := n.findDrainRegion(); region != "" {
-		w.HandOverToRegion(region)
-	}
-	if w.isHandingOverToRegion() && !w.isFrozen() {
-		n.send(w.regionHandover.successorName, &Message{Type: TypeHandover, Key: w.key, ViewerCount: w.channel.roundViewerCount()})
-	}
-}
-
-// findDrainRegion returns the nearest working region if this node drains and no origin of its own can succeed it, and otherwise "".
-func (n *Node) findDrainRegion() string {
-	if !n.isDraining || n.countReplacementMachines() > 0 {
-		return ""
-	}
-	usable := slices.DeleteFunc(slices.Clone(n.regionLeases.arbiters), func(a *regionArbiter) bool { return !n.isUsableArbiter(a) })
-	var nearest *regionArbiter
-	for _, a := range usable {
-		if countInRegion(usable, a.region) >= copyCount && (nearest == nil || a.roundTrip < nearest.roundTrip) {
-			nearest = a
-		}
-	}
-	if nearest == nil {
-		return ""
-	}
-	return nearest.region
 }

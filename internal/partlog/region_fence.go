@@ -29,7 +29,7 @@ func (n *Node) handleRegionLeaseRequest(request *Message) {
 	}
 	n.reply(request, &Message{
 		Type: TypeRegionLeaseGrant, Status: request.Status, Probe: request.Probe, TargetBootID: request.Sender.BootID,
-		Index: n.regionGrants.revocations[request.Sender].epoch,
+		Index: n.regionGrants.revocations[request.Sender].epoch, IsRegionUnfit: n.refusesDistantChannels(),
 	})
 }
 
@@ -65,7 +65,9 @@ type regionFence struct {
 // fenceReport is an arbiter's newest reply.
 type fenceReport struct {
 	// silentAt is the arrival of the reply if the arbiter heard no member, and otherwise 0.
-	silentAt     time.Duration
+	silentAt time.Duration
+	// heardAt is its arrival if the arbiter heard one, and otherwise 0.
+	heardAt      time.Duration
 	revokedEpoch uint64
 	// grantedAt is not before the last grant for revokedEpoch.
 	grantedAt time.Duration
@@ -77,8 +79,8 @@ func (t *takeover) handleFenceReply(message *Message) {
 	}
 	now, arbiter := t.node.readClock(), Member{Name: message.Sender.Name, BootID: message.TargetBootID}
 	result := t.fenceReports[arbiter]
-	if result.silentAt = 0; message.Status == StatusOK {
-		result.silentAt = now
+	if result.silentAt, result.heardAt = 0, now; message.Status == StatusOK {
+		result.silentAt, result.heardAt = now, 0
 	}
 	if message.Index > result.revokedEpoch {
 		result.revokedEpoch, result.grantedAt = message.Index, now-message.GrantAge
@@ -123,9 +125,30 @@ func (t *takeover) advanceFence() (isFenced bool) {
 	if t.reachesMember() || len(state.RegionLease.Arbiters) == 0 || state.findMember(n.self.Name) >= 0 || !t.isDistant() && now-t.startedAt < suspicionTimeout {
 		return false
 	}
-	if grantedAt, isRevoked := t.findLastGrant(); isRevoked && t.areMembersSilent() && now-grantedAt >= calculateFenceDelay(regionLeaseDuration) {
+	if grantedAt, _ := t.findLastGrant(); t.areMembersSilent() && t.isRegionLeaseExpired() {
 		isFenced, t.leaseEnd = true, grantedAt+regionLeaseDuration
 	}
+	t.sendFenceRequests(state.Members)
+	return isFenced
+}
+
+// isRegionLeaseExpired reports whether the writer can neither commit nor pass a barrier, and never will with the state's RegionLease.
+func (t *takeover) isRegionLeaseExpired() bool {
+	now := t.node.readClock()
+	grantedAt, isRevoked := t.findLastGrant()
+	return isRevoked && now-grantedAt >= calculateFenceDelay(regionLeaseDuration)
+}
+
+// fenceWriter revokes the RegionLease of a silent writer if too few members report. That lease is far shorter than the one from etcd.
+func (t *takeover) fenceWriter() {
+	if t.firstReportAt != 0 && t.reports[0] == nil && t.node.measureSilence(t.firstReportAt) >= regionSilenceTimeout {
+		t.sendFenceRequests(t.channel.state.Members[:1])
+	}
+}
+
+// sendFenceRequests asks each arbiter that hears none of members to revoke the writer's lease.
+func (t *takeover) sendFenceRequests(members []Member) {
+	n, state, now := t.node, &t.channel.state, t.node.readClock()
 	if now-t.fenceSentAt >= n.getRetryInterval() {
 		t.fenceSentAt = now
 		var epoch uint64
@@ -134,10 +157,9 @@ func (t *takeover) advanceFence() (isFenced bool) {
 			epoch = state.RegionLease.Epoch
 		}
 		for _, arbiter := range state.RegionLease.Arbiters {
-			n.send(arbiter.Name, &Message{Type: TypeFenceRequest, Key: t.key, TargetBootID: arbiter.BootID, Members: state.Members, Index: epoch})
+			n.send(arbiter.Name, &Message{Type: TypeFenceRequest, Key: t.key, TargetBootID: arbiter.BootID, Members: members, Index: epoch})
 		}
 	}
-	return isFenced
 }
 
 // abandonRegion is abandonGeneration without the earlier timelines. The new writer may reach their stores, and no store of the lost one. An

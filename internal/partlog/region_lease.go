@@ -37,6 +37,8 @@ type regionArbiter struct {
 	Member
 	region string
 	health Health
+	// isRegionUnfit is the arbiter's verdict on its own region.
+	isRegionUnfit bool
 	// grantedAt is when the newest granted request was sent, and answeredAt when the last reply arrived.
 	grantedAt, answeredAt time.Duration
 	roundTrip             time.Duration
@@ -139,7 +141,7 @@ func (n *Node) handleRegionLeaseGrant(message *Message) {
 	if a == nil || message.TargetBootID != n.self.BootID { // A grant for an earlier process has a time on another clock.
 		return
 	}
-	n.regionLeases.answeredAt = now
+	n.regionLeases.answeredAt, a.isRegionUnfit = now, message.IsRegionUnfit
 	a.health, a.answeredAt, a.roundTrip, a.revokedEpoch = message.Health, now, now-message.Probe.SentAt, max(a.revokedEpoch, message.Index)
 	if message.Status == StatusOK {
 		a.grantedAt = max(a.grantedAt, message.Probe.SentAt)
@@ -174,8 +176,8 @@ func (w *Writer) getProposedLease() RegionLease {
 	return w.leaseProposal.lease
 }
 
-// selectRegionLease returns the lease that should follow current. Arbiters of a lost region stay while the others form a quorum, so
-// that loss causes no write to etcd.
+// selectRegionLease returns the lease that should follow current. Silent arbiters stay while the others form a quorum, so the loss
+// of a region causes no write to etcd during its failovers. They go when their registration does, because a fence would need their answers.
 func (n *Node) selectRegionLease(current RegionLease) RegionLease {
 	rankArbiter := func(a *regionArbiter) int {
 		switch isCurrent, isUsable := slices.Contains(current.Arbiters, a.Member), n.isUsableArbiter(a); {
@@ -183,7 +185,7 @@ func (n *Node) selectRegionLease(current RegionLease) RegionLease {
 			return 0
 		case isUsable && n.readClock()-a.grantedAt < regionSilenceTimeout:
 			return 1
-		case isCurrent:
+		case isCurrent && !n.hasArbiterExited(a):
 			return 2
 		}
 		return -1
@@ -210,6 +212,12 @@ func (n *Node) selectRegionLease(current RegionLease) RegionLease {
 	}
 	slices.SortFunc(next.Arbiters, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
 	return next
+}
+
+// hasArbiterExited reports whether the process has left the directory and does not answer.
+func (n *Node) hasArbiterExited(a *regionArbiter) bool {
+	p := n.peersByName[a.Name]
+	return n.isSilentArbiter(a) && (p == nil || !p.isRegistered || p.BootID != a.BootID)
 }
 
 func countInRegion(arbiters []*regionArbiter, region string) (count int) {
@@ -244,7 +252,8 @@ func (w *Writer) maintainRegionLease() {
 			return
 		}
 		next, level := n.selectRegionLease(current), priorityRepair
-		if workingCount <= calculateGrantQuorum(len(current.Arbiters)) { // One more failure would stop the channel.
+		// One more failure would stop the channel. It does so too after a change that only removes arbiters.
+		if quorum := calculateGrantQuorum(len(current.Arbiters)); workingCount < quorum || workingCount == quorum && len(next.Arbiters) > workingCount {
 			level = priorityUrgent
 		}
 		if next.Epoch == current.Epoch && slices.Equal(next.Arbiters, current.Arbiters) || !n.areStatesFresh() || !n.budget.allows(level, n.readClock()) {
@@ -262,4 +271,15 @@ func (w *Writer) maintainRegionLease() {
 func (n *Node) isRegionCutOff() bool {
 	answeredAt := n.regionLeases.answeredAt
 	return answeredAt != 0 && n.measureSilence(answeredAt) > regionSilenceTimeout && n.stateConfirmedAt <= answeredAt+suspicionTimeout
+}
+
+// describeCutOff returns the error of an Acquire while isRegionCutOff. It is certain once an election would have ended, or if two regions
+// have become silent together.
+func (n *Node) describeCutOff() error {
+	l := &n.regionLeases
+	recent := slices.DeleteFunc(slices.Clone(l.arbiters), func(a *regionArbiter) bool { return l.answeredAt-a.answeredAt > failureTimeout })
+	if n.measureSilence(l.answeredAt) > n.getIsolationTimeout() || slices.ContainsFunc(recent, func(a *regionArbiter) bool { return a.region != recent[0].region }) {
+		return ErrRegionCutOff
+	}
+	return ErrRegionMayBeCutOff
 }

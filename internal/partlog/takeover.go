@@ -39,6 +39,8 @@ type takeover struct {
 	// slotAt is when the takeover got a slot, or 0. isQueued reports that it waits for one.
 	slotAt   time.Duration
 	isQueued bool
+	// delegatedAt is when an origin of the channel's region, which cannot replace the writer itself, last asked for this takeover, or 0.
+	delegatedAt time.Duration
 
 	writerQuery
 	// reports has one entry per member, which is nil until it answers. It is empty until the first seals.
@@ -118,18 +120,22 @@ func (t *takeover) addReport(memberIndex int, result *report) {
 }
 
 func (t *takeover) advance() {
-	c, age := t.channel, t.node.readClock()-t.startedAt
+	c, age := t.channel, t.node.readClock()-max(t.startedAt, t.delegatedAt)
 	if t.reports != nil && len(t.reports) != len(c.state.Members) { // The writer has dropped a member, which an intent would have prevented.
 		t.reports, t.firstReportAt, t.sealSentAt = make([]*report, len(c.state.Members)), 0, 0
 	}
 	isFenced := t.advanceFence()
-	if t.advanceQuery(); !isFenced && (t.awaitsDistantMembers() || !t.isWriterUnavailable) {
+	if t.advanceQuery(); (isFenced || t.isWriterUnavailable) && t.node.isEvacuating() {
+		t.delegate()
+		return
+	}
+	if !isFenced && (t.awaitsDistantMembers() || !t.isWriterUnavailable) {
 		return
 	}
 	t.endStep(&t.timing.Query)
 	switch {
 	case c.writer == nil && !t.node.canBecomeWriter():
-		c.cancelTakeover(fmt.Errorf("%w: origin %q is draining or its disk has failed", ErrUnavailable, t.node.self.Name))
+		c.cancelTakeover(fmt.Errorf("%w: origin %q is draining or unregistered, or its disk has failed", ErrUnavailable, t.node.self.Name))
 	case isFenced:
 		if t.takeSlot() {
 			t.endStep(&t.timing.Seal)
@@ -210,6 +216,7 @@ func (t *takeover) closeGeneration() {
 	c := t.channel
 	sourceIndex, committedCount, isDetermined := t.determineEnd()
 	if !isDetermined {
+		t.fenceWriter()
 		if t.shouldAbandon() {
 			t.openGeneration(t.abandonGeneration())
 		} else if !c.state.IsClosing && t.firstReportAt != 0 && t.node.measureSilence(t.firstReportAt) >= probeInterval {
@@ -277,7 +284,7 @@ func (t *takeover) shouldAbandon() bool {
 		return false
 	}
 	isWriterGone := t.reports[0] != nil && t.reports[0].status == StatusRestarted
-	isFenced := isWriterGone || t.intersectsEveryQuorum(isAnyReport) || t.isLeaseExpired()
+	isFenced := isWriterGone || t.intersectsEveryQuorum(isAnyReport) || t.isLeaseExpired() || t.isRegionLeaseExpired()
 	return isFenced && (restartedCount >= copyCount || t.node.measureSilence(t.firstReportAt) >= failureTimeout)
 }
 

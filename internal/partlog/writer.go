@@ -90,8 +90,7 @@ type Writer struct {
 	captions captionTracker
 	barrierState
 	lease
-	leaseProposal  leaseProposal
-	regionHandover regionHandover
+	leaseProposal leaseProposal
 	// changedAt is the time of the last attempt to change the members.
 	changedAt time.Duration
 	closingAt time.Duration

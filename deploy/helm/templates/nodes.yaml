@@ -1,3 +1,14 @@
+{{- $originCounts := dict }}
+{{- range include "vaselka.zones" (dict "root" $ "role" "origin") | fromJsonArray }}
+{{- if .region }}
+{{- $_ := set $originCounts .region (add (get $originCounts .region | default 0) $.Values.roles.origin.replicasPerZone) }}
+{{- end }}
+{{- end }}
+{{- range $region, $count := $originCounts }}
+{{- if lt (int $count) 2 }}
+{{- fail (printf "region %q has %d origin, expected at least 2: add a zone, or raise roles.origin.replicasPerZone" $region (int $count)) }}
+{{- end }}
+{{- end }}
 {{- range $role, $config := .Values.roles }}
 {{- $context := dict "root" $ "role" $role }}
 {{- $isOnHostNetwork := has $role (list "edge" "ingest") }}

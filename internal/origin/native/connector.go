@@ -38,6 +38,7 @@ type connector struct {
 	retry   retryPolicy
 	silent  silentOrigins
 	regions regionTiers
+	distant distantOrigins
 	// search is nil unless the connector is looking for another region.
 	search *regionSearch
 	// hasConnected reports that the newest attempt opened a connection. undelayedCount counts the attempts since the last backoff.
@@ -72,6 +73,7 @@ func (c *connector) run(ctx context.Context) error {
 		err := c.runConnection(ctx, address)
 		reason := GetRefusal(err).Reason
 		c.regions.recordFailure(err)
+		c.recordHomeAttempt(address)
 		if reason != ReasonBusy {
 			c.busySince = time.Time{}
 		} else if c.busySince.IsZero() {
@@ -161,10 +163,16 @@ func (c *connector) selectAddress(ctx context.Context, previous string) string {
 			return *address
 		} else if len(addresses) == 0 {
 			break
+		} else if distant := c.selectDistantAddress(addresses, previous); distant != "" {
+			return distant
 		}
 		c.retry.recordProbeDuration(c.silent.takeAnswers(c.getSearchContext(ctx), addresses))
+		start := slices.Index(addresses, previous) + 1
+		if start == 0 {
+			start = c.distant.homeFailureCount
+		}
 		for offset := range addresses {
-			if address := addresses[(slices.Index(addresses, previous)+1+offset)%len(addresses)]; !c.silent.contains(address) {
+			if address := addresses[(start+offset)%len(addresses)]; !c.silent.contains(address) {
 				return address
 			}
 		}
@@ -253,9 +261,11 @@ func (c *connector) dialSocket(ctx context.Context, address string) (net.Conn, e
 func (c *connector) connect(ctx context.Context, address string) (conn *wire.Conn, err error) {
 	options := encoderOptions
 	if c.config.ListOrigins != nil {
-		isDistant := slices.ContainsFunc(c.config.ListOrigins(), func(origin topology.Node) bool {
-			return origin.PeerAddress == address && origin.Region != c.config.Region
-		})
+		origins, isAtAddress := c.config.ListOrigins(), func(origin topology.Node) bool { return origin.PeerAddress == address }
+		if !slices.ContainsFunc(origins, isAtAddress) {
+			origins = c.listDistantOrigins()
+		}
+		isDistant := slices.ContainsFunc(origins, func(origin topology.Node) bool { return isAtAddress(origin) && origin.Region != c.config.Region })
 		c.retry.roundTrip = 0
 		options.SilenceTimeout = c.retry.getTimeout()
 		conn, c.retry.roundTrip, err = Peer{address, isDistant}.dial(ctx, c.config.PeerDialer, adapterService, options)
@@ -347,7 +357,7 @@ func (c *connector) sendHello(conn *wire.Conn, recordAnswer func()) (Acceptance,
 		Format: config.Format, Identity: c.publisher.GetIdentity(), IsEndRequest: config.isEndRequest,
 		HasDates: config.HasDates, silenceTimeout: c.retry.timeout, acceptsNotices: true, awaitsAcknowledgements: true,
 		IsBackup: config.IsBackup, CanStandBy: true, HostRegion: config.Region, IsRetry: c.retry.failureCount > min(c.retry.acknowledgementCount, 1),
-		RequestsRegions: config.ListOrigins == nil && time.Since(c.regions.listTime) > regionListLifetime,
+		RequestsRegions: config.ListOrigins == nil,
 	}
 	if !config.OpenTime.IsZero() {
 		hello.ConnectionAge = time.Since(config.OpenTime)

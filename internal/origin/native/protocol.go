@@ -39,7 +39,7 @@ const (
 	// typeStandby precedes the acceptance of a session that waits for another encoder's failure. That session sends typeOffer meanwhile.
 	typeStandby
 	typeOffer
-	// typeRegions answers Hello.RequestsRegions, and precedes every other answer.
+	// typeRegions answers Hello.RequestsRegions, and precedes every other answer. It is sent again when the list changes.
 	typeRegions
 )
 

@@ -49,6 +49,8 @@ type PublisherConfig struct {
 	// ListOrigins and PeerDialer are set by the adapters, which reach origins through the peer service instead of Addresses.
 	ListOrigins func() []topology.Node
 	PeerDialer  wire.Dialer
+	// ListDistantOrigins, unless it is nil, returns the origins to try in turn while none of ListOrigins accepts a connection.
+	ListDistantOrigins func() []topology.Node
 	// Region is the adapter's.
 	Region string
 	// HasDates is set by the adapters too. See Hello.HasDates.

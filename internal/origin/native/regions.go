@@ -18,8 +18,6 @@ const (
 	MaxRegionAddressCount = 96
 	// MaxRegionCount bounds its regions.
 	MaxRegionCount = 8
-	// regionListLifetime is the age at which a Publisher's next connection asks for the regions again.
-	regionListLifetime = time.Minute
 	// isolatedAttemptCount attempts in a row show that the region is cut off, and not one of its origins.
 	isolatedAttemptCount = 4
 	minTierSize          = 3
@@ -40,7 +38,7 @@ func (l *regionList) visitFields(f *codec.Fields) {
 	})
 }
 
-// SendRegions answers Hello.RequestsRegions. The first region is this node's.
+// SendRegions answers Hello.RequestsRegions, and may be repeated at any time. The first region is this node's.
 func (c *EncoderConn) SendRegions(regions []Region) {
 	list := regionList(regions)
 	_ = c.conn.Send(typeRegions, codec.Marshal(nil, list.visitFields)) // Receive returns the failure.
@@ -52,7 +50,6 @@ type regionTiers struct {
 	tiers []Region
 	// firstName is the region that answered first. The configured addresses that no node has listed belong to it.
 	firstName string
-	listTime  time.Time
 	// isolatedCount counts the attempts since the first of those that found only ReasonIsolated, or no origin.
 	isolatedCount int
 	// failureTime is the first failure in this region since the last acceptance, or zero.
@@ -78,7 +75,7 @@ func fillTier(configured, listed []string) []string {
 
 // applyList gives each region its configured addresses, or else the listed ones.
 func (r *regionTiers) applyList(listed []Region, configured []string) {
-	if r.tiers, r.listTime = nil, time.Now(); len(listed) < 2 {
+	if r.tiers = nil; len(listed) < 2 {
 		return
 	}
 	r.firstName = cmp.Or(r.firstName, listed[0].Name)

@@ -34,7 +34,7 @@ func (c *EncoderConn) hasHostLeft(err error) bool {
 
 // hasIntermediary reports that the other end is a node that passes on another's frames.
 func (c *EncoderConn) hasIntermediary() bool {
-	return c.IsForwarded || !c.isPublic && !c.Hello.HasDates
+	return c.IsForwarded || !c.isPublic && (!c.Hello.HasDates || c.Hello.forwardingDelay > 0)
 }
 
 // IsClusterSuspected reports whether the cluster may have caused the silence or the end of the connection: this node has missed

@@ -144,8 +144,8 @@ func (c *connector) standBy(conn *wire.Conn, body []byte) (message wire.Message,
 	}
 	c.publisher.attachStandby(conn, answer.broadcastID)
 	defer c.publisher.detachStandby()
-	for message, err = conn.Receive(); err == nil && message.Type == typeNotice; message, err = conn.Receive() {
-		if err := c.handleNotice(conn, message.Body); err != nil {
+	for message, err = conn.Receive(); err == nil && (message.Type == typeNotice || message.Type == typeRegions); message, err = conn.Receive() {
+		if err := c.handleMessage(conn, message); err != nil {
 			return message, err
 		}
 	}

@@ -13,10 +13,12 @@ import (
 // RemoteWriterError is returned by Acquire when another origin is the channel's writer and can commit.
 type RemoteWriterError struct {
 	Node topology.Node
+	// IsDetour is that of partlog.RemoteWriterError.
+	IsDetour bool
 }
 
 func (e *RemoteWriterError) Error() string {
-	return fmt.Sprintf("the channel's writer is origin %q", e.Node.Name)
+	return (&partlog.RemoteWriterError{NodeName: e.Node.Name, IsDetour: e.IsDetour}).Error()
 }
 
 // Acquire returns the channel's local writer for an encoder. It takes the channel over if its writer does not answer
@@ -47,10 +49,11 @@ func (s *Service) requestWriter(ctx context.Context, request partlog.AcquireRequ
 		err    error
 	}
 	result, err := callInLoop(ctx, s, func(deliver func(outcome)) {
+		s.refreshOrigins()
 		s.observeChanges()
 		s.node.Acquire(request, func(log *partlog.Writer, err error) {
 			if remote, isRemote := errors.AsType[*partlog.RemoteWriterError](err); isRemote && s.links[remote.NodeName] != nil {
-				err = &RemoteWriterError{Node: s.links[remote.NodeName].node}
+				err = &RemoteWriterError{Node: s.links[remote.NodeName].node, IsDetour: remote.IsDetour}
 			}
 			deliver(outcome{s.writers[log], err})
 		})

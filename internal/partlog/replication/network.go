@@ -59,12 +59,13 @@ func (s *Service) RegisterServices(server *wire.Server) {
 }
 
 func (s *Service) receiveMessages(messages []*partlog.Message) {
+	now := time.Now()
 	for _, message := range messages {
-		if message.Type == partlog.TypePong && s.links[message.Sender.Name] != nil {
-			s.links[message.Sender.Name].heardAt = time.Now()
+		if links := s.links[message.Sender.Name]; links != nil {
+			links.heardAt = now
 		}
 		if sender := message.Sender; message.ReplyAddress != "" && len(s.origins) == 0 && s.links[sender.Name] == nil {
-			s.links[sender.Name] = &peerLinks{node: topology.Node{Name: sender.Name, BootID: sender.BootID, PeerAddress: message.ReplyAddress}, heardAt: time.Now()}
+			s.links[sender.Name] = &peerLinks{node: topology.Node{Name: sender.Name, BootID: sender.BootID, PeerAddress: message.ReplyAddress}, heardAt: now}
 		}
 		s.node.Receive(message)
 	}
@@ -94,7 +95,7 @@ func (s *Service) refreshOrigins() {
 }
 
 // closeIdleLinks closes the connections that have carried no message since the previous call. It keeps the address of a node that
-// has left the directory for a while, because one that has lost only etcd remains a store.
+// has left the directory while that node sends messages, because one that has lost only etcd remains a store, a writer or an arbiter.
 func (s *Service) closeIdleLinks() {
 	for _, origin := range s.origins {
 		s.links[origin.Name].heardAt = time.Now()

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -74,6 +75,8 @@ type Service struct {
 	queueDelay    queueDelayWatchers
 	stopped       chan struct{}
 	watchedStates *metadata.Selection[partlog.State]
+	// fitRegions is the loop's last result of partlog.Node.ListFitRegions.
+	fitRegions atomic.Pointer[[]string]
 
 	changesMutex sync.Mutex
 	// These hold the newest unobserved value of each channel, so the number of channels bounds them.
@@ -162,10 +165,21 @@ func (s *Service) tick() {
 		s.node.ConfirmBroadcasts(uptime)
 	}
 	s.node.Tick()
+	if regions := s.node.ListFitRegions(); !slices.Equal(regions, s.ListFitRegions()) {
+		s.fitRegions.Store(new(regions))
+	}
 	s.runDeferredAppends()
 	s.disk.reportBlockedWrite()
 	s.metrics.setChannelCounts(s.node.CountChannels())
 	s.metrics.suspendedChannels.Set(float64(s.node.CountSuspendedChannels()))
+}
+
+// ListFitRegions returns the other regions that can carry a show and that this node reaches, nearest first.
+func (s *Service) ListFitRegions() []string {
+	if regions := s.fitRegions.Load(); regions != nil {
+		return *regions
+	}
+	return nil
 }
 
 func (s *Service) queueState(entry metadata.Entry[partlog.State], revision int64) {
@@ -246,7 +260,7 @@ func (s *Service) FillReport(report *status.Report) {
 }
 
 // Drain hands over the channels that this node writes, and waits until it has been replaced as a store of the others.
-// It returns at once if too few origins remain to replace it. Run must still be running.
+// It returns at once if too few origins remain to replace it, and no other region can take over. Run must still be running.
 func (s *Service) Drain(ctx context.Context) error {
 	s.post(s.node.StartDrain)
 	for {

@@ -147,8 +147,10 @@ func (p *process) pollEtcd() {
 		return
 	}
 	own := &w.etcd.registrations[p.index]
-	isNew := own.node.BootID != p.bootID
-	*own = registration{node: p.identity, renewedAt: w.now}
+	isNew := own.node.BootID != p.bootID && !p.isUnregistered
+	if !p.isUnregistered {
+		*own = registration{node: p.identity, renewedAt: w.now}
+	}
 	var origins []topology.Node
 	for _, other := range w.etcd.registrations {
 		if other.node.Name != "" && w.now-other.renewedAt < registrationLease {

@@ -23,8 +23,10 @@ type host struct {
 	// refusesConnections distinguishes a killed process from a machine without power.
 	refusesConnections bool
 	isGoneForGood      bool
-	syncDelay          time.Duration
-	areReadsHung       bool
+	// isUnregistered makes the process read etcd without a registration, as while its region is drained.
+	isUnregistered bool
+	syncDelay      time.Duration
+	areReadsHung   bool
 	// capacity is that of the next process, or 0 for a random one.
 	capacity int
 	// coreCount is that of the next process.

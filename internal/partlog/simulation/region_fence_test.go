@@ -66,7 +66,6 @@ func TestOriginsInTwoRegionsReplaceEachOther(t *testing.T) {
 		c := w.channels[0]
 		w.restartRegionAfter(w.listRegionHosts(2), time.Hour, true)
 		w.runUntil(w.now + 10*time.Second)
-		// A lease keeps the arbiters of a lost region. One that is selected afterwards has only the other region's two.
 		c.encoderHosts = w.listRegionHosts(1)
 		c.handOverToRegion(1)
 		w.runUntil(w.now + 5*time.Second)

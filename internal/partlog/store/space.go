@@ -98,12 +98,26 @@ func (s *Store) updateReserve(now time.Duration) error {
 	}
 	s.mutex.Unlock()
 	if !s.IsFull() {
+		s.checkIdleSpace(now)
 		return nil
 	}
 	if err := s.retryWhileFreeingSpace(now, s.restoreReserve); !IsDiskFull(err) {
 		return err
 	}
 	return nil
+}
+
+// checkIdleSpace sets IsFull if a store without records has no room for a channel, so that none is sent to it. It requires writeMutex.
+func (s *Store) checkIdleSpace(now time.Duration) {
+	if len(s.channelNames) > 0 {
+		return
+	}
+	err := s.retryWhileFreeingSpace(now, func() error {
+		return errors.Join(s.fileSystem.ReserveSpace(channelReserveSize), s.fileSystem.ReserveSpace(0))
+	})
+	if IsDiskFull(err) { // The next write reports any other error.
+		s.refusedSize.Store(channelReserveSize)
+	}
 }
 
 // retryWhileFreeingSpace requires writeMutex.

@@ -159,3 +159,13 @@ func TestDiskWithoutInodesStoresOnlyGapsInItsCurrentFile(t *testing.T) {
 	require.Equal(t, []uint64{0, 1}, listReadableIndexes(t, s))
 	require.Len(t, s.ListEntries(gap.Key), 1)
 }
+
+func TestStoreWithoutRecordsReportsAFullDisk(t *testing.T) {
+	fileSystem := storetest.NewFileSystem()
+	s := openStore(t, fileSystem)
+	for second, isFull := range []bool{false, true, true, false} {
+		fileSystem.IsFull = isFull
+		expireFiles(t, s, time.Duration(second)*time.Second, 0)
+		require.Equal(t, isFull, s.IsFull(), "at second %d", second)
+	}
+}
