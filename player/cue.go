@@ -37,6 +37,24 @@ func (s *session) estimateLiveDate(now time.Duration) time.Time {
 	return time.Unix(0, int64(s.clock.liveDate(now)+s.pathDelay()+s.deadlineExtension))
 }
 
+// retainRevisions returns listed, preceded by the revisions of known that the playlist has dropped and that a picture within the deadline
+// can still need. What it keeps of a cue has no holes. It modifies neither argument.
+func retainRevisions(known, listed []Cue) []Cue {
+	for _, cue := range slices.Backward(known) {
+		oldestIndex := slices.IndexFunc(listed, func(other Cue) bool { return other.ID == cue.ID })
+		if !cue.IsSuperseded() || oldestIndex < 0 || !cue.EndDate.Equal(listed[oldestIndex].StartDate) || !cue.EndDate.After(cue.StartDate) {
+			continue
+		}
+		isBeyondDeadline := func(later Cue) bool {
+			return later.ID == cue.ID && later.StartDate.Sub(cue.EndDate) > convertSeconds(deadlineSeconds)
+		}
+		if !slices.ContainsFunc(listed, isBeyondDeadline) {
+			listed = slices.Concat([]Cue{cue}, listed)
+		}
+	}
+	return listed
+}
+
 // extendOldestRevisions returns listed with the oldest revision of each cue starting where the cue does, if cueDate precedes
 // it. A playlist has only the newest revisions of a cue that changes often. It does not modify listed.
 func extendOldestRevisions(listed []Cue, cueDate time.Time) []Cue {

@@ -28,3 +28,26 @@ func TestOldestListedRevisionStandsForTheDroppedOnes(t *testing.T) {
 	}
 	require.Equal(t, oldestDate, listed[0].StartDate)
 }
+
+func TestDroppedRevisionsStayUntilTheDeadline(t *testing.T) {
+	startDate := time.Unix(1000, 0)
+	// listRevisions returns a playlist's cues when the newest revision has the given number. Each lasts 200 ms.
+	listRevisions := func(newest int) (listed []Cue) {
+		for revision := newest - 1; revision <= newest; revision++ {
+			listed = append(listed, Cue{ID: "lot", Revision: revision, StartDate: startDate.Add(time.Duration(revision) * media.PartTarget)})
+		}
+		listed[0].EndDate, listed[0].EndReason = listed[1].StartDate, media.CueUpdated
+		return listed
+	}
+	var known []Cue
+	for newest := 2; newest <= 40; newest++ {
+		known = retainRevisions(known, listRevisions(newest))
+	}
+	require.Len(t, known, 17)
+	for index, cue := range known {
+		require.Equal(t, 24+index, cue.Revision)
+	}
+	require.Equal(t, known, retainRevisions(known, listRevisions(40)))
+	require.Equal(t, listRevisions(43), retainRevisions(known, listRevisions(43)), "playlists were missed")
+	require.Empty(t, retainRevisions(known, nil))
+}

@@ -7,7 +7,7 @@ func (p *Player) ListCurrentCues(now time.Duration) []Cue {
 	if p.current.playlist == nil || !p.current.isPlaylistCurrent(now) {
 		return nil
 	}
-	return p.current.playlist.Cues
+	return p.current.knownCues
 }
 
 // HasPendingCues reports whether a cue may have set the wake time.

@@ -161,7 +161,7 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 		s.bitrateCeiling, s.playlistRequestTime = answered.bitrateCeiling, max(s.playlistRequestTime, answered.requestTime)
 		s.canPredict, s.fetchResumeTime, s.refusalStatus = !playlist.lastPart().IsGap, 0, 0
 	}
-	s.playlist, s.playlistRung = playlist, answered.rung
+	s.playlist, s.playlistRung, s.knownCues = playlist, answered.rung, retainRevisions(s.knownCues, playlist.Cues)
 	s.collectCues(now, playlist.Cues)
 	s.reconcileQueue()
 	if order > 0 {

@@ -51,6 +51,8 @@ type session struct {
 	partTime  time.Duration
 	clock     liveClock
 	sendClock sendClock
+	// knownCues holds the playlist's cues, and the earlier revisions that playback may not have passed.
+	knownCues []Cue
 	// pendingCues holds the changes up to listedCues that have not been reported.
 	listedCues  []Cue
 	pendingCues []cueEvent
@@ -110,7 +112,7 @@ func (s *session) readStatus(now time.Duration) Status {
 			status.CueDate = status.CaptureDate.Add(max(status.Latency-convertSeconds(deadlineSeconds), 0))
 		}
 		if status.IsHostAway = s.playlist.isHostAway; s.isPlaylistCurrent(now) {
-			status.Cues = omitExpiredCues(extendOldestRevisions(s.playlist.Cues, status.CueDate), status.CaptureDate, status.CueDate)
+			status.Cues = omitExpiredCues(extendOldestRevisions(s.knownCues, status.CueDate), status.CaptureDate, status.CueDate)
 		}
 	}
 	return status

@@ -2,7 +2,7 @@
 // show, so the page polls a playlist too.
 
 import { readTrackLayout } from "./boxes.js";
-import { parseMultivariant, parseShowState, parseUpstreamDelay, type SegmentStart, type ShowState } from "./core/index.js";
+import { parseMultivariant, parseShowState, parseUpstreamDelay, retainRevisions, type SegmentStart, type ShowState } from "./core/index.js";
 import { millisecond } from "./core/time.js";
 import { deadlineMs } from "./cues.js";
 import { requestOptions } from "./socket-pool.js";
@@ -162,6 +162,7 @@ export class NativePlayback implements Playback {
 
   #adoptShowState(show: ShowState, upstreamDelayMs: number): void {
     const video = this.#video;
+    show.cues = retainRevisions(this.#show?.cues ?? [], show.cues);
     [this.#show, this.#showRequestTime] = [show, this.#requestTime];
     const liveDate = show.endDate + show.sourceDelayMs + upstreamDelayMs;
     // The playlist that waited least gives the best estimate.

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import type { ListedCue } from "../player/core/index.js";
+import { type ListedCue, retainRevisions } from "../player/core/index.js";
 import { selectCues } from "../player/cues.js";
 
 const deal: ListedCue = {
@@ -28,6 +28,16 @@ test("the oldest listed revision of an auction stands for those that the playlis
   const listed = [{ ...deal, startDate: 30000, endDate: 30200, endReason: "updated" }, { ...deal, startDate: 30200, attributes: { price: "31" } }];
   const listPrices = (frameDate: number) => selectCues(listed, frameDate, frameDate + 2000).map((cue) => cue.attributes.price);
   assert.deepEqual([9999, 29000, 30200].map(listPrices), [[], ["29"], ["31"]]);
+});
+
+test("a price keeps its frame after the playlist has dropped its revision", () => {
+  const buildRevision = (price: number) => ({ ...deal, startDate: 20000 + 200 * price, attributes: { price: `${price}` } });
+  const listRevisions = (price: number) => [{ ...buildRevision(price - 1), endDate: 20000 + 200 * price, endReason: "updated" }, buildRevision(price)];
+  let known: ListedCue[] = [];
+  for (let price = 1; price <= 40; price++) known = retainRevisions(known, listRevisions(price));
+  assert.equal(known.length, 17);
+  assert.deepEqual([25100, 26100].map((frameDate) => selectCues(known, frameDate, 28000)[0].attributes.price), ["25", "30"]);
+  assert.deepEqual(retainRevisions(known, listRevisions(43)), listRevisions(43));
 });
 
 test("a cue that sold out stays briefly, and a withdrawn one does not", () => {

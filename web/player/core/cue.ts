@@ -1,3 +1,4 @@
+import { deadline } from "./latency.js";
 import { parseAttributes, parseDate, parseSeconds } from "./scanner.js";
 import { millisecond } from "./time.js";
 
@@ -28,6 +29,18 @@ function parseTotalDuration(text: string): number {
 function decodeText(text: string): string {
   const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
   return text.replace(/(%[\da-f]{2})+/gi, (run) => decoder.decode(Uint8Array.from(run.slice(1).split("%"), (digits) => parseInt(digits, 16))));
+}
+
+/**
+ * Returns listed, preceded by the revisions of known that the playlist has dropped and that a picture within the deadline can
+ * still need. What it keeps of a cue has no holes.
+ */
+export function retainRevisions(known: ListedCue[], listed: ListedCue[]): ListedCue[] {
+  return known.reduceRight((retained, cue) => {
+    const later = retained.filter(({ id }) => id === cue.id);
+    const isContinued = cue.endReason === "updated" && cue.endDate === later[0]?.startDate && cue.endDate > cue.startDate;
+    return isContinued && later.every(({ startDate }) => startDate - cue.endDate <= 1000 * deadline) ? [cue, ...retained] : retained;
+  }, listed);
 }
 
 /** Parses the attribute list of an EXT-X-DATERANGE tag. */

@@ -2,7 +2,7 @@
 // test/replay.test.ts requires both to take the same decisions, so a change of logic is made in both.
 
 export { Core } from "./core.js";
-export type { ListedCue } from "./cue.js";
+export { type ListedCue, retainRevisions } from "./cue.js";
 export type { CoreRequest, DecodedPart, Driver, Environment, Settings } from "./driver.js";
 export { type Multivariant, parseMultivariant, type Rung } from "./multivariant.js";
 export { parseShowState, type SegmentStart, type ShowState } from "./playlist-parser.js";

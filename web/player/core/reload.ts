@@ -1,6 +1,7 @@
 // Requests playlists, and adopts those that arrive.
 
 import { activateConnection, refusalDelay } from "./connection.js";
+import { retainRevisions } from "./cue.js";
 import { endFailover } from "./failover.js";
 import { maxLookahead } from "./fetch.js";
 import { detectLadderChange, refreshLadder } from "./ladder.js";
@@ -73,6 +74,7 @@ export function adoptPlaylist(session: Session, now: Duration, reload: Reload, p
     return;
   }
   if (order > 0) recordNewPart(session, now, reload, playlist);
+  playlist.cues = retainRevisions(previous?.cues ?? [], playlist.cues);
   const joined: JoinedSession = Object.assign(session, { playlist, playlistRung: reload.rung });
   reconcileQueue(joined);
   if (order > 0) {
