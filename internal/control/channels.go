@@ -124,9 +124,6 @@ func issueKey(channelName, secret string) (admin.IssuedKey, metadata.StreamKey, 
 
 func (a *API) createKey(request *http.Request, body admin.CreateKeyRequest) (admin.IssuedKey, error) {
 	issued, key, err := issueKey(request.PathValue("name"), body.StreamKey)
-	if err == nil && body.StreamKey == "" && !body.RevokesOthers {
-		err = a.checkWitnesses(request.Context())
-	}
 	if err != nil {
 		return admin.IssuedKey{}, err
 	}
@@ -140,6 +137,8 @@ func (a *API) createKey(request *http.Request, body admin.CreateKeyRequest) (adm
 	if err == nil && body.RevokesOthers {
 		err = a.confirmRevocation(request.Context(), issued.ChannelName)
 		issued.IsPending = err != nil
+	} else if err == nil && body.StreamKey == "" {
+		err = a.confirmOrRemoveKey(request, key)
 	}
 	return issued, err
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/control/admin"
 )
 
@@ -54,17 +55,22 @@ func (a *API) confirmOutcome(request *http.Request, route route, result any, err
 	return nil, fmt.Errorf("the outcome is not confirmed: %w", cause)
 }
 
-// checkWitnesses returns nil if a change would be confirmed now. A request whose every repetition has another effect calls it first.
-func (a *API) checkWitnesses(ctx context.Context) error {
+// confirmOrRemoveKey keeps a generated stream key from being pending, because each repetition of its request would add another.
+// No client has the key, so a removal that fails or is undone admits nobody.
+func (a *API) confirmOrRemoveKey(request *http.Request, key metadata.StreamKey) error {
 	if a.EtcdMember == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout/2)
+	ctx, cancel := context.WithTimeout(request.Context(), confirmationTimeout/2)
 	defer cancel()
-	if err := a.EtcdMember.ConfirmChanges(ctx); err != nil {
-		return fmt.Errorf("nothing was changed, because an earlier change is not confirmed: %w", err)
+	cause := a.EtcdMember.ConfirmChanges(ctx)
+	if cause == nil {
+		return nil
 	}
-	return nil
+	err := a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
+		return slices.DeleteFunc(keys, func(other metadata.StreamKey) bool { return other.SHA256 == key.SHA256 }), nil
+	})
+	return fmt.Errorf("no key was issued: %s", errors.Join(cause, err).Error())
 }
 
 // witnessRounds lets the changes of cues share confirmations, of which each costs etcd's quorum two round trips.
