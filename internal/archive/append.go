@@ -3,6 +3,8 @@ package archive
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"time"
 )
 
 // Batch is one upload.
@@ -38,12 +40,10 @@ func (r *Recording) WouldMarkGap(next Descriptor) bool {
 		return next.Sequence > r.GetEndSequence()
 	case next.IsMediaLost:
 		return true
-	case last == nil:
-		return next.FirstIndex > 0 || next.Timeline != r.ID.BroadcastID
-	case next.Timeline == last.Timeline:
+	case last != nil && last.IsMissing && next.Timeline == last.Timeline:
 		return next.Sequence > last.Sequence+1
 	}
-	return next.FirstIndex > 0 || next.PreviousSequence == 0 || next.PreviousSequence > last.Sequence
+	return !r.isContiguous(last, recordID{next.Timeline, next.FirstIndex}, cmp.Or(r.findPreviousEnd(next.Timeline), next.PreviousEnd))
 }
 
 // NeedsSegment reports whether Append would store the segment.
@@ -60,7 +60,7 @@ func (r *Recording) NeedsSegment(ctx context.Context, offered Descriptor) (bool,
 		return err == nil && offered.isBetterThan(stored), err
 	}
 	following, err := r.findFollowingSegment(ctx, offered.Sequence)
-	if err != nil || following == nil || !following.followsOmission {
+	if err != nil || following == nil || !following.FollowsOmission {
 		return following != nil, err
 	}
 	firstNumber, endNumber, err := r.findPlaceholders(ctx, offered, following)
@@ -92,17 +92,9 @@ func (r *Recording) Append(ctx context.Context, batch Batch) (next *Recording, i
 		}
 	}
 	next, err = r.update(ctx, func(next *Recording) error {
-		isChanged = false
-		for index, source := range sources {
-			isNeeded, err := next.NeedsSegment(ctx, source.Describe())
-			if isNeeded {
-				isChanged, err = true, next.addSegment(ctx, *object.segments[index], source)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if !isChanged {
+		if isChanged, err = next.addSegments(ctx, object.segments, sources); err != nil {
+			return err
+		} else if !isChanged {
 			return errUnchanged
 		} else if next.isUnregistered() {
 			return next.register(ctx, batch.Channel)
@@ -115,10 +107,43 @@ func (r *Recording) Append(ctx context.Context, batch Batch) (next *Recording, i
 	return next, isChanged, err
 }
 
+// addSegments adds those of segments that the recording needs, and then corrects the marks next to them. sources is parallel to segments.
+func (r *Recording) addSegments(ctx context.Context, segments []*Segment, sources []SourceSegment) (isChanged bool, _ error) {
+	var linked, added []Descriptor
+	for _, source := range sources {
+		if descriptor := source.Describe(); r.addTimelineLink(descriptor) {
+			linked = append(linked, descriptor)
+		}
+	}
+	for index, source := range sources {
+		isNeeded, err := r.NeedsSegment(ctx, source.Describe())
+		if isNeeded {
+			added, err = append(added, source.Describe()), r.addSegment(ctx, *segments[index], source)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	if r.IsExpired {
+		return len(added) > 0, nil
+	}
+	for _, descriptor := range added {
+		if err := r.reconcileAround(ctx, descriptor); err != nil {
+			return false, err
+		}
+	}
+	for _, descriptor := range linked {
+		if err := r.reconcileTimelineStart(ctx, descriptor); err != nil {
+			return false, err
+		}
+	}
+	return len(added) > 0, nil
+}
+
 // addSegment appends a segment that the recording needs, or has it replace a missing or shorter one. An expired recording
 // takes only the dates, the cues and the usage.
 func (r *Recording) addSegment(ctx context.Context, segment Segment, source SourceSegment) error {
-	descriptor, isCounted := source.Describe(), false
+	descriptor, usage := source.Describe(), source.Usage
 	if err := r.removeRepeatedCaptions(ctx, &segment); err != nil {
 		return err
 	}
@@ -132,6 +157,7 @@ func (r *Recording) addSegment(ctx context.Context, segment Segment, source Sour
 	switch {
 	case descriptor.IsEnd:
 		r.IsEnded, r.EndReason = true, cmp.Or(source.Records[0].EndReason, EndRequested)
+		r.endRecord = recordID{descriptor.Timeline, descriptor.FirstIndex}
 	case r.IsExpired:
 		r.expiredEndSequence, segment.Extents = segment.Sequence+1, nil
 	case segment.Sequence >= r.GetEndSequence():
@@ -149,18 +175,15 @@ func (r *Recording) addSegment(ctx context.Context, segment Segment, source Sour
 		if isOmitted, err := r.reassignPlaceholders(ctx, descriptor); isOmitted || err != nil {
 			return err
 		}
-		if _, err := r.rewriteSegments(ctx, &r.root, matchSequence(segment.Sequence), func(stored []*Segment) {
-			if stored[0].IsMissing && !segment.IsMissing {
-				r.MissingSegmentCount--
-			}
-			segment.followsOmission = stored[0].followsOmission
-			isCounted, segment.Number, stored[0] = stored[0].recordCount > 0, stored[0].Number, &segment
-		}); err != nil {
+		replaced, err := r.replaceSegment(ctx, segment)
+		if err != nil {
 			return err
+		} else if !replaced.isPlaceholder() {
+			usage = usage.selectTail(segment.Duration-replaced.Duration, segment.Duration)
 		}
 	}
-	if r.extendDates(&segment); !isCounted && !descriptor.IsEnd {
-		r.addUsage(segment.Date, source.Usage)
+	if r.extendDates(&segment); !descriptor.IsEnd {
+		r.addUsage(segment.Date, usage)
 	}
 	r.addRungs(&segment)
 	r.TargetDuration = max(r.TargetDuration, source.Records[0].TargetDuration)
@@ -169,6 +192,38 @@ func (r *Recording) addSegment(ctx context.Context, segment Segment, source Sour
 		r.Ladder.InheritCaptions(record.Ladder)
 	}
 	return nil
+}
+
+// replaceSegment gives segment the number of the first stored one with its sequence number, and returns that one.
+func (r *Recording) replaceSegment(ctx context.Context, segment Segment) (replaced *Segment, err error) {
+	if replaced, err = r.findOutermost(ctx, &r.root, matchSequence(segment.Sequence), false); err != nil {
+		return nil, err
+	} else if replaced == nil {
+		return nil, fmt.Errorf("recording %v has no number for sequence number %d", r.ID, segment.Sequence)
+	}
+	if replaced.IsMissing {
+		r.MissingSegmentCount--
+	}
+	if segment.IsMissing {
+		r.MissingSegmentCount++
+	}
+	segment.Number, segment.FollowsOmission = replaced.Number, replaced.FollowsOmission
+	return replaced, r.modifySegments(ctx, segment.Number, segment.Number+1, func(stored *Segment) { *stored = segment })
+}
+
+// selectTail returns the share of a segment's last tailTicks, which the shorter copy that it replaces did not count.
+func (u Usage) selectTail(tailTicks, totalTicks int64) Usage {
+	if tailTicks <= 0 || totalTicks <= 0 {
+		return Usage{}
+	}
+	scale := func(duration time.Duration) time.Duration {
+		return duration * time.Duration(tailTicks) / time.Duration(totalTicks)
+	}
+	share := float64(tailTicks) / float64(totalTicks)
+	return Usage{
+		Duration: scale(u.Duration), TranscodedTime: scale(u.TranscodedTime), ViewerSeconds: share * u.ViewerSeconds, PeakViewerCount: u.PeakViewerCount,
+		ReportedViewerSeconds: share * u.ReportedViewerSeconds, OnTimeViewerSeconds: share * u.OnTimeViewerSeconds,
+	}
 }
 
 func (r *Recording) appendSegment(segment Segment) {

@@ -56,6 +56,8 @@ func (r *Recording) visitFields(f *codec.Fields) {
 	f.Date(33, &r.orderDate)
 	codec.List(f, 40, &r.undoneRanges, (*media.PositionRange).VisitFields)
 	codec.List(f, 41, &r.recoveredCaptions, (*media.Caption).VisitFields)
+	codec.List(f, 50, &r.timelineLinks, (*timelineLink).visitFields)
+	f.Message(51, r.endRecord.visitFields)
 }
 
 func (s *Summary) visitFields(f *codec.Fields) {
@@ -140,7 +142,7 @@ func (s *Segment) visitFields(f *codec.Fields, formats []*Format) {
 	codec.List(f, 10, &s.Extents, (*Extent).visitFields)
 	codec.Uint(f, 11, &s.firstIndex)
 	codec.Uint(f, 12, &s.recordCount)
-	f.Bool(13, &s.followsOmission)
+	f.Bool(13, &s.FollowsOmission)
 	codec.List(f, 14, &s.Captions, (*media.Caption).VisitFields)
 	switch {
 	case !f.IsDecoding():

@@ -32,7 +32,7 @@ func buildStoredRoot() *Recording {
 			segments: []*Segment{{Number: 31, Format: &Format{InitID: 32}}, {
 				Number: 33, Timeline: 34, Sequence: 35, DiscontinuityCount: 36, Date: getDate(37), MediaTime: -38, Duration: 39, IsMissing: true,
 				Format: &Format{40, ladder, [][]byte{[]byte("init")}}, Extents: []Extent{{41, 42, 43, 44, true}}, firstIndex: 45, recordCount: 46,
-				followsOmission: true,
+				FollowsOmission: true,
 			}},
 			cues: []storedCue{{Cue: media.Cue{
 				ID: "deal", Revision: 47, StartDate: getDate(48), Duration: 49 * time.Millisecond, EndDate: getDate(50), EndReason: media.CueSoldOut,

@@ -25,28 +25,37 @@ func (r *Recording) prependSegment(ctx context.Context, segment Segment) error {
 	if err != nil {
 		return err
 	}
-	prefix := &Recording{Summary: Summary{TargetDuration: r.TargetDuration}}
+	prefix := &Recording{Summary: Summary{TargetDuration: r.TargetDuration}, timelineLinks: r.timelineLinks}
 	prefix.appendSegment(segment)
 	prefix.markMissingSegments(following, 0)
-	r.FirstNumber -= prefix.GetEndNumber()
-	for _, added := range prefix.root.segments {
-		added.Number += r.FirstNumber
-	}
-	if r.MissingSegmentCount += prefix.MissingSegmentCount; len(r.root.children) == 0 {
-		r.root.segments = append(prefix.root.segments, r.root.segments...)
-	} else {
-		object, err := r.archive.writePage(ctx, r.ID, &prefix.root)
-		if err != nil {
-			return err
-		}
-		r.root.children = slices.Insert(r.root.children, 0, pageReference{object, r.root.children[0].level, prefix.root.getSpan()})
+	if err := r.prependSegments(ctx, prefix.root.segments); err != nil {
+		return err
 	}
 	r.StartDate = segment.Date
 	return r.archive.store.Put(ctx, r.getHistoryKey())
 }
 
+// prependSegments numbers the segments, and puts them before the recording's first.
+func (r *Recording) prependSegments(ctx context.Context, segments []*Segment) error {
+	r.FirstNumber -= uint64(len(segments))
+	for index, added := range segments {
+		if added.Number = r.FirstNumber + uint64(index); added.IsMissing {
+			r.MissingSegmentCount++
+		}
+	}
+	if len(r.root.children) == 0 {
+		r.root.segments = append(segments, r.root.segments...)
+		return nil
+	}
+	prefix := &page{segments: segments}
+	object, err := r.archive.writePage(ctx, r.ID, prefix)
+	r.root.children = slices.Insert(r.root.children, 0, pageReference{object, r.root.children[0].level, prefix.getSpan()})
+	return err
+}
+
 // markMissingSegments reserves a number for each segment between the recording's end and next, so that another archiver can supply
 // it. Within a timeline their count is exact. Otherwise it is estimated, from the dates and from the count of records before next.
+// The estimate is one a second, and spares double it, because a segment lasts at least half a second.
 func (r *Recording) markMissingSegments(next *Segment, previousSequence uint64) {
 	last := r.getLastSegment()
 	if last != nil && last.Timeline == next.Timeline {
@@ -54,7 +63,11 @@ func (r *Recording) markMissingSegments(next *Segment, previousSequence uint64) 
 		if next.DiscontinuityCount != last.DiscontinuityCount {
 			ticks = media.DurationToTicks(next.Date.Sub(last.GetEndDate()))
 		}
-		r.markMissingAfter(last, next.Sequence-last.Sequence-1, ticks)
+		if next.Sequence > last.Sequence+1 {
+			r.markMissingAfter(last, next.Sequence-last.Sequence-1, ticks)
+		} else if !last.IsMissing && last.getEndIndex() < next.firstIndex {
+			r.markUnknownEnd()
+		}
 		return
 	}
 	if last == nil && (next.firstIndex > 0 || next.Timeline != r.ID.BroadcastID) {
@@ -66,11 +79,22 @@ func (r *Recording) markMissingSegments(next *Segment, previousSequence uint64) 
 	if last != nil {
 		ticks := media.DurationToTicks(headDate.Sub(last.GetEndDate()))
 		tailCount := min(uint64(max(ticks/media.Timescale, 0))+1, freeCount-headCount)
-		// A count that exceeds the gap's parts shows that previousSequence belongs to another timeline.
-		if count := previousSequence - last.Sequence; headCount == 0 && previousSequence > last.Sequence && estimateSegmentCount(count) <= tailCount {
-			tailCount = count
+		spareCount := tailCount + headCount
+		// Only the previous timeline's end shows that previousSequence is of last's timeline, and that no later one is lost.
+		if end := r.findPreviousEnd(next.Timeline); end.Timeline == last.Timeline && !last.isPlaceholder() {
+			recordCount := end.EndIndex - min(last.getEndIndex(), end.EndIndex)
+			if count := previousSequence - last.Sequence; next.firstIndex == 0 && previousSequence > last.Sequence && count <= recordCount {
+				tailCount = min(count, freeCount)
+			}
+			tailCount = min(tailCount, recordCount)
+			spareCount = min(spareCount, recordCount-tailCount+headCount)
 		}
 		r.markMissingAfter(last, tailCount, ticks)
+		for range min(spareCount, freeCount-headCount-tailCount, maxMissingSegmentCount-min(tailCount, maxMissingSegmentCount)) {
+			spare := buildPlaceholder(r.getLastSegment(), r.GetEndSequence(), 0)
+			spare.IsMissing = false
+			r.appendSegment(spare)
+		}
 	}
 	beforeHead := *next
 	beforeHead.Sequence, beforeHead.Date, beforeHead.Duration = next.Sequence-headCount-1, headDate, 0
@@ -81,12 +105,17 @@ func (r *Recording) markMissingSegments(next *Segment, previousSequence uint64) 
 // markMissingAfter appends count missing segments that continue previous, and that last about totalTicks together.
 func (r *Recording) markMissingAfter(previous *Segment, count uint64, totalTicks int64) {
 	for range min(count, maxMissingSegmentCount) {
-		r.appendSegment(Segment{
-			IsMissing: true, Timeline: previous.Timeline, Sequence: previous.Sequence + 1, DiscontinuityCount: previous.DiscontinuityCount,
-			Date: previous.GetEndDate(), MediaTime: previous.MediaTime + previous.Duration, Format: previous.Format,
-			Duration: min(max(totalTicks/int64(count), media.DurationToTicks(media.PartTarget)), int64(max(r.TargetDuration, 1))*media.Timescale),
-		})
+		ticks := min(max(totalTicks/int64(count), media.DurationToTicks(media.PartTarget)), int64(max(r.TargetDuration, 1))*media.Timescale)
+		r.appendSegment(buildPlaceholder(previous, previous.Sequence+1, ticks))
 		previous = r.getLastSegment()
+	}
+}
+
+// buildPlaceholder returns a missing segment that continues previous. It has no number.
+func buildPlaceholder(previous *Segment, sequence uint64, durationTicks int64) Segment {
+	return Segment{
+		IsMissing: true, Timeline: previous.Timeline, Sequence: sequence, DiscontinuityCount: previous.DiscontinuityCount,
+		Date: previous.GetEndDate(), MediaTime: previous.MediaTime + previous.Duration, Format: previous.Format, Duration: durationTicks,
 	}
 }
 
@@ -95,9 +124,6 @@ func estimateSegmentCount(recordCount uint64) uint64 {
 	const partsPerSecond = uint64(time.Second / media.PartTarget)
 	return (recordCount + partsPerSecond - 1) / partsPerSecond
 }
-
-// isPlaceholder reports that no archiver has delivered a header of the segment.
-func (s *Segment) isPlaceholder() bool { return s.IsMissing && s.recordCount == 0 }
 
 // findFollowingSegment returns the segment that follows sequence if that is within the index and yet not in it, and otherwise nil.
 // That happens in a gap across timelines, whose sequence numbers were guessed.
@@ -145,18 +171,10 @@ func (r *Recording) reassignPlaceholders(ctx context.Context, offered Descriptor
 	if err != nil {
 		return false, err
 	}
-	if isOmitted = firstNumber == endNumber; isOmitted {
-		firstNumber, endNumber = following.Number, following.Number+1
-		r.MissingSegmentCount++
+	if firstNumber == endNumber {
+		return true, r.markOmission(ctx, following)
 	}
-	_, err = r.rewriteSegments(ctx, &r.root, func(s span) bool { return s.endNumber > firstNumber && s.firstNumber < endNumber }, func(segments []*Segment) {
-		for index, segment := range segments {
-			if segments[index] = new(*segment); isOmitted {
-				segments[index].followsOmission = true
-			} else {
-				segments[index].Sequence = offered.Sequence + segment.Number - firstNumber
-			}
-		}
+	return false, r.modifySegments(ctx, firstNumber, endNumber, func(segment *Segment) {
+		segment.Sequence = offered.Sequence + segment.Number - firstNumber
 	})
-	return isOmitted, err
 }

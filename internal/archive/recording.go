@@ -43,6 +43,9 @@ type Recording struct {
 	garbage []uint64
 	// isStartOpen reports that the numbers below FirstNumber are free for segments that precede the recording.
 	isStartOpen bool
+	// timelineLinks has the known ends of lost timelines. endRecord is the broadcast's end, or zero.
+	timelineLinks []timelineLink
+	endRecord     recordID
 	// thinnedRung and thinnedEndNumber give the target and the progress of the thinning.
 	thinnedRung      string
 	thinnedEndNumber uint64

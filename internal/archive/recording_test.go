@@ -107,7 +107,7 @@ func TestEarlierTimelineIsAddedBeforeTheRecordingWithoutRenumbering(t *testing.T
 		for _, record := range later.Records {
 			record.CaptureDate = record.CaptureDate.Add(10 * time.Second)
 		}
-		numberOfLater := archivetest.Write(t, destination, testID, "shop", later.Records).FirstNumber
+		numberOfLater := archivetest.Write(t, destination, testID, "shop", later.Records).FirstNumber + 1 // A mark precedes it.
 		recording := archivetest.Write(t, destination, testID, "shop", earlier.Records)
 		segments := listSegments(t, recording)
 		for index, segment := range segments[:10] {
@@ -183,6 +183,7 @@ func TestGapAcrossTimelinesIsFilled(t *testing.T) {
 		"unseen timeline across pages":     {buildTimelines(0, 1002, 2003, 2000), 100, 700, 0},
 		"end of an unseen timeline first":  {buildTimelines(0, 52, 103, 50), 11, 35, 20},
 		"short segments before a timeline": {buildTimelines(10, 50, 50), 5, 20, 0},
+		"short segments and a late start":  {buildTimelines(10, 50, 50), 5, 22, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			destination := archive.New(archivetest.NewMemoryStore())
@@ -201,13 +202,13 @@ func TestGapAcrossTimelinesIsFilled(t *testing.T) {
 				expected, duration = append(expected, segment.Records[0].Sequence), duration+segment.Usage.Duration
 			}
 			for _, segment := range listSegments(t, recording) {
-				if sequences = append(sequences, segment.Sequence); !segment.IsMissing {
+				if sequences = append(sequences, segment.Sequence); !segment.IsMissing && !segment.IsSpare() {
 					actual = append(actual, segment.Sequence)
 				}
 			}
 			require.Equal(t, expected, actual)
 			require.IsIncreasing(t, sequences)
-			require.Equal(t, len(sequences)-len(actual), recording.MissingSegmentCount)
+			require.Zero(t, countMarks(t, recording))
 			require.Equal(t, duration, recording.SumUsage().Duration)
 		})
 	}
@@ -216,8 +217,8 @@ func TestGapAcrossTimelinesIsFilled(t *testing.T) {
 func TestSegmentsThatExceedTheirGapAreCountedAsMissing(t *testing.T) {
 	recording, err := archive.New(archivetest.NewMemoryStore()).ReadOrCreateRecording(t.Context(), testID)
 	require.NoError(t, err)
-	all := buildTimelines(10, 50, 50)
-	for _, segments := range [][]archive.SourceSegment{all[:5], all[22:], all, all} {
+	all := buildTimelines(40, 50, 50) // Only a loss makes a segment of one part, so no broadcast has 40 in a row.
+	for _, segments := range [][]archive.SourceSegment{all[:5], all[52:], all, all} {
 		recording, _, err = recording.Append(t.Context(), archive.Batch{Segments: segments})
 		require.NoError(t, err)
 	}

@@ -69,6 +69,7 @@ func (r *Recording) MarkInterrupted(ctx context.Context) (*Recording, error) {
 		}
 		next.IsEnded, next.EndReason = true, EndInterrupted
 		next.appendedAt = selectLater(next.appendedAt, r.archive.clock.getLatestTime())
+		next.markUnknownEnd()
 		return nil
 	})
 }

@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -178,7 +179,7 @@ func TestLateSegmentsOfAThinnedRecordingKeepOneRung(t *testing.T) {
 	_, _, err = recording.Append(t.Context(), archive.Batch{Segments: segments[3:]})
 	require.NoError(t, err)
 	recording, _ = applyRetention(t, store, settings, getDate(600))
-	for _, segment := range listSegments(t, recording) {
+	for _, segment := range slices.DeleteFunc(listSegments(t, recording), (*archive.Segment).IsSpare) {
 		requireMedia(t, destination, segment, "480p")
 	}
 	require.Equal(t, mediatest.Ladder[1:], recording.Ladder)

@@ -46,12 +46,20 @@ type Segment struct {
 	Extents []Extent
 	// Captions has those that overlap the segment.
 	Captions []media.Caption
+	// FollowsOmission reports that records before this segment are missing, and that no number is free to mark them.
+	FollowsOmission bool
 
-	// firstIndex and recordCount give the range of media.Header.Index. They are 0 if not even the headers were delivered.
+	// firstIndex and recordCount give the range of media.Header.Index. recordCount is 0 if not even the headers were delivered.
 	firstIndex, recordCount uint64
-	// followsOmission reports that segments before this one were left out, because their gap had too few numbers.
-	followsOmission bool
 }
+
+// IsSpare reports that the segment only reserves a number, which the broadcast has not needed so far. It has no duration.
+func (s *Segment) IsSpare() bool { return s.isPlaceholder() && !s.IsMissing }
+
+// isPlaceholder reports that no archiver has delivered a header of the segment.
+func (s *Segment) isPlaceholder() bool { return s.recordCount == 0 }
+
+func (s *Segment) getEndIndex() uint64 { return s.firstIndex + s.recordCount }
 
 // GetEndDate returns the date at which the segment ends.
 func (s *Segment) GetEndDate() time.Time { return s.Date.Add(media.TicksToDuration(s.Duration)) }

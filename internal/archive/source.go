@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -18,8 +19,10 @@ type SourceSegment struct {
 	// Records are consecutive, and start with part 0. A rung that any of them lacks is not recorded.
 	Records []*media.Record
 	Usage   Usage
-	// PreviousSequence is that of the preceding segment in the log, or 0 if it is not known. Nothing else shows where a lost timeline ends.
+	// PreviousSequence is that of the preceding segment in the log, or 0 if it is not known.
 	PreviousSequence uint64
+	// PreviousEnd is that of a later record of the timeline, or zero.
+	PreviousEnd media.TimelineEnd
 	// IsMediaLost reports that the archiver could not get or keep the payloads.
 	IsMediaLost bool
 }
@@ -29,6 +32,7 @@ type Descriptor struct {
 	Timeline                   media.TimelineID
 	Sequence, PreviousSequence uint64
 	FirstIndex, RecordCount    uint64
+	PreviousEnd                media.TimelineEnd
 	IsMediaLost, IsEnd         bool
 }
 
@@ -38,14 +42,15 @@ func (s SourceSegment) Describe() Descriptor {
 	return Descriptor{
 		Timeline: first.Timeline, Sequence: first.Sequence, PreviousSequence: s.PreviousSequence, FirstIndex: first.Index,
 		RecordCount: uint64(len(s.Records)), IsMediaLost: s.IsMediaLost, IsEnd: first.Kind == media.KindEnd,
+		PreviousEnd: cmp.Or(first.PreviousEnd, s.PreviousEnd),
 	}
 }
 
 // isBetterThan compares the descriptor with the stored segment of the same sequence number. The last segment of a lost timeline
 // has no end, so two archivers can have received different numbers of its parts.
 func (d Descriptor) isBetterThan(stored *Segment) bool {
-	if stored.IsMissing {
-		return !d.IsMediaLost || stored.recordCount == 0
+	if stored.IsMissing || stored.isPlaceholder() {
+		return !d.IsMediaLost || stored.isPlaceholder()
 	}
 	return !d.IsMediaLost && d.Timeline == stored.Timeline && d.RecordCount > stored.recordCount
 }

@@ -46,6 +46,9 @@ func (h *Header) VisitFields(f *codec.Fields) {
 	codec.Uint(f, 23, &h.BroadcastID)
 	codec.Text(f, 24, &h.EndReason)
 	codec.List(f, 25, &h.Captions, (*Caption).VisitFields)
+	f.Message(30, h.PreviousEnd.VisitFields)
+	codec.Bounded(f, 31, &h.ViewerCount, math.MaxInt32)
+	f.Bool(32, &h.HasViewerCount)
 	f.Unknown(&h.unknownFields)
 	if f.IsDecoding() {
 		if err := h.checkPartCount(); err != nil {

@@ -111,6 +111,11 @@ type Header struct {
 	// BroadcastID is set in part 0, and EndReason in the end of a broadcast that nobody has asked to end. The log sets both.
 	BroadcastID TimelineID
 	EndReason   string
+	// ViewerCount is the edges' count when part 0 was appended, if HasViewerCount is set.
+	ViewerCount    int
+	HasViewerCount bool
+	// PreviousEnd is set in part 0 once the log has proven where the broadcast's previous timeline ends.
+	PreviousEnd TimelineEnd
 	// ResumeState is the packager's own encoding of the encoder session and the next frame that it expects.
 	ResumeState []byte
 	// Parts has one entry per rung in a KindPart record, and is empty otherwise.

@@ -34,7 +34,7 @@ func (r *archiverRole) setUp(node *Node) error {
 	if node.archive == nil {
 		return errors.New("--archive-url is required")
 	}
-	spool, measureLimit, err := openSpool(node.config.dataDirectory, r.spoolMiB, 2)
+	spool, err := openSpool(node.config.dataDirectory, r.spoolMiB, 2)
 	if err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
@@ -44,9 +44,10 @@ func (r *archiverRole) setUp(node *Node) error {
 	// The archiver keeps the payloads that it needs, so the windows keep only the newest.
 	tree := node.addFanout(fanout.Config{MemoryBudget: 1})
 	listReports := node.collectAudienceReports()
-	recorder, err := archiver.New(node.ctx, archiver.Config{
-		Self: node.self, Directory: node.directory, Archive: node.archive, Spool: spool, Logger: node.logger, Registerer: node.registry,
-		MeasureSpoolLimit: measureLimit, Watch: tree.Watch, ListSubscriptions: tree.ListChannels, Dialer: node.peerDialer,
+	recorder := archiver.New(node.ctx, archiver.Config{
+		Self: node.self, Directory: node.directory, Archive: node.archive, Spool: spool.files, Logger: node.logger, Registerer: node.registry,
+		MeasureSpoolLimit: spool.measureLimit, MeasureFreeSize: spool.measureFreeSize,
+		Watch: tree.Watch, ListSubscriptions: tree.ListChannels, Dialer: node.peerDialer,
 		ListOrigins: func() []topology.Node { return node.directory.ListNodes(topology.RoleOrigin) },
 		ListBroadcasts: func() (listed []archiver.Broadcast) {
 			for _, entry := range broadcasts.ListCached() {
@@ -67,42 +68,58 @@ func (r *archiverRole) setUp(node *Node) error {
 		},
 		GetAudience: archiver.NewAudienceMeter(listReports),
 	})
-	if err != nil {
-		return err
-	}
 	node.addTask(recorder.Run)
 	node.addTask(func(ctx context.Context) { recorder.StoreReplayUsage(ctx, listReports) })
 	node.localDrainSteps = append(node.localDrainSteps, recorder.Drain)
 	return nil
 }
 
-// openSpool returns a spool whose limit is limitMiB or, if that is 0, the space that is available to it divided by defaultDivisor.
-func openSpool(directory string, limitMiB uint32, defaultDivisor int64) (spool objectstore.Store, measureLimit func(spooledSize int64) int64, err error) {
-	if directory, err = filepath.Abs(directory); err != nil {
-		return nil, nil, err
+// spoolDirectory has a spool's files. Its limit is limitMiB or, if that is 0, the space that is available to it divided by defaultDivisor.
+type spoolDirectory struct {
+	path           string
+	files          objectstore.Store
+	limitMiB       uint32
+	defaultDivisor int64
+}
+
+func openSpool(directory string, limitMiB uint32, defaultDivisor int64) (spool spoolDirectory, err error) {
+	spool = spoolDirectory{limitMiB: limitMiB, defaultDivisor: defaultDivisor}
+	if spool.path, err = filepath.Abs(directory); err != nil {
+		return spool, err
 	}
+	if err := os.MkdirAll(spool.path, 0o700); err != nil {
+		return spool, err
+	}
+	spool.files, err = objectstore.Open(objectstore.FormatDirectoryURL(spool.path))
+	return spool, err
+}
+
+func (d spoolDirectory) measureFreeSize() int64 {
 	var usage syscall.Statfs_t
-	if err := errors.Join(os.MkdirAll(directory, 0o700), syscall.Statfs(directory, &usage)); err != nil {
-		return nil, nil, err
+	_ = syscall.Statfs(d.path, &usage) // A write fails too.
+	return int64(usage.Bavail * uint64(usage.Bsize))
+}
+
+func (d spoolDirectory) measureLimit(spooledSize int64) int64 {
+	if d.limitMiB > 0 {
+		return int64(d.limitMiB) << 20
 	}
-	spool, err = objectstore.Open(objectstore.FormatDirectoryURL(directory))
-	return spool, func(spooledSize int64) int64 {
-		return cmp.Or(int64(limitMiB)<<20, (int64(usage.Bavail*uint64(usage.Bsize))+spooledSize)/defaultDivisor)
-	}, err
+	return (d.measureFreeSize() + spooledSize) / d.defaultDivisor
 }
 
 // addOriginSpool makes an origin keep what no archiver has. config lacks only what the node itself supplies.
-func (n *Node) addOriginSpool(limitMiB uint32, config archiver.OriginSpoolConfig) (err error) {
-	if config.Files, config.MeasureLimit, err = openSpool(n.config.dataDirectory, limitMiB, 4); err != nil {
-		return fmt.Errorf("--data-dir: %w", err)
+func (n *Node) addOriginSpool(limitMiB uint32, config archiver.OriginSpoolConfig) (*archiver.OriginSpool, error) {
+	directory, err := openSpool(n.config.dataDirectory, limitMiB, 4)
+	if err != nil {
+		return nil, fmt.Errorf("--data-dir: %w", err)
 	}
-	config.Logger, config.Registerer = n.logger, n.registry
-	spool, err := archiver.NewOriginSpool(n.ctx, config)
-	if err == nil {
-		spool.RegisterServices(n.peerServer)
-		n.addTask(spool.Run)
-	}
-	return err
+	config.Files, config.MeasureLimit, config.MeasureFreeSize = directory.files, directory.measureLimit, directory.measureFreeSize
+	config.IsDraining, config.Logger, config.Registerer = n.isDraining.Load, n.logger, n.registry
+	spool := archiver.NewOriginSpool(n.ctx, config)
+	spool.RegisterServices(n.peerServer)
+	n.addTask(spool.Run)
+	n.localDrainSteps = append(n.localDrainSteps, spool.Drain)
+	return spool, nil
 }
 
 // collectAudienceReports subscribes to the nodes that count viewers, and returns a function that lists their current reports.

@@ -72,13 +72,11 @@ func (r *originRole) setUp(node *Node) error {
 		IdleTimeout:       r.idleTimeout, Logger: node.logger, Registerer: node.registry,
 	})
 	tree := node.addFanout(fanout.Config{Source: accessSource{logs, channels.Cached, channels.IsCurrentForALease}, OnWatchedRungs: broadcasts.ObserveAudience, DirectEdgeLimit: r.directEdgeLimit})
-	if err := node.addOriginSpool(r.spoolMiB, archiver.OriginSpoolConfig{
-		Source: logs, ListChannels: tree.ListChannels, Watch: tree.Watch,
+	spool, err := node.addOriginSpool(r.spoolMiB, archiver.OriginSpoolConfig{
+		Sink: tree, RequestPayload: logs.RequestPayload,
 		FindChannel: func(name string) archive.Channel { return archive.DescribeChannel(channels.Cached(name)) },
-		GetAudience: func(name string) archiver.Audience {
-			return archiver.Audience{ViewerCount: broadcasts.GetViewerCount(name)}
-		},
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	if acceptsHosts {
@@ -91,7 +89,13 @@ func (r *originRole) setUp(node *Node) error {
 	logs.RegisterServices(node.peerServer)
 	tree.RegisterServices(node.peerServer)
 	broadcasts.RegisterServices(node.peerServer)
-	node.addTask(func(ctx context.Context) { logs.Run(ctx, tree, broadcasts.StartBroadcast) })
+	node.addTask(func(ctx context.Context) {
+		logs.Run(ctx, spool, func(writer *replication.Writer) {
+			spool.StartChannel(writer.WriterInfo)
+			broadcasts.StartBroadcast(writer)
+		})
+		spool.Flush(ctx)
+	})
 	node.statusSources = append(node.statusSources, logs, broadcasts)
 	node.drainSteps = append(node.drainSteps, func(ctx context.Context) {
 		broadcasts.Drain()

@@ -317,6 +317,9 @@ func (b *broadcast) appendRecords(readyTime time.Time) {
 		if b.inheritHostSession(); output.Record.Kind == media.KindPart {
 			b.progressTime = readyTime
 		}
+		if output.Record.Part == 0 {
+			output.Record.ViewerCount, output.Record.HasViewerCount = min(b.audience.getWatched().ViewerCount, math.MaxInt32), true
+		}
 		output.Record.IsHeldByCluster = readyTime.Add(-output.Record.SourceDelay).Before(b.clusterDelayEndTime)
 		if output.Record.HostSession = b.hostSession; len(b.uncommitted) == 0 {
 			b.health.setOldestUncommittedTime(readyTime)

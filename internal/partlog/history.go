@@ -20,6 +20,10 @@ type historyLoader struct {
 	requestCount int
 	// mayHaveDemand is false if no pending record is demanded, which saves a search.
 	mayHaveDemand bool
+	// startsTimeline reports that the open generation was its timeline's first.
+	startsTimeline bool
+	// previousEnd is zero until a writer has proven where the broadcast's previous timeline ends.
+	previousEnd media.TimelineEnd
 }
 
 type generationHistory struct {
@@ -27,8 +31,10 @@ type generationHistory struct {
 	key Key
 	// unlistedHolders have not said what they hold.
 	unlistedHolders []string
-	committedCount  uint64
-	records         []*historyRecord
+	// answeredHolders have said it, and storingHolders are those of them that had records then.
+	answeredHolders, storingHolders []string
+	committedCount                  uint64
+	records                         []*historyRecord
 }
 
 type historyRecord struct {
@@ -50,7 +56,7 @@ func newHistoryRecord(header *media.Header, key Key) *historyRecord {
 }
 
 func newHistoryLoader(c *channel) *historyLoader {
-	l := &historyLoader{channel: c, endSequence: c.state.findClosedSequenceEnd(), startedAt: c.node.readClock()}
+	l := &historyLoader{channel: c, endSequence: c.state.findClosedSequenceEnd(), startedAt: c.node.readClock(), startsTimeline: c.state.FirstIndex == 0}
 	for index, closed := range c.state.ClosedGenerations {
 		l.generations = append(l.generations, &generationHistory{
 			ClosedGeneration: closed, key: closed.buildKey(c.name), unlistedHolders: c.state.listHolders(index + 1),
@@ -85,6 +91,10 @@ func (l *historyLoader) addList(message *Message) *generationHistory {
 	generation, holder := l.generations[index], message.Sender.Name
 	if message.FirstIndex == 0 {
 		generation.unlistedHolders = removeName(generation.unlistedHolders, holder)
+		// A member copies the earlier generations, so only the timeline's first writer can ask it before that.
+		if l.startsTimeline || !l.hasBeenMemberSince(holder, index) {
+			generation.recordAnswer(holder, len(message.Headers) > 0)
+		}
 	}
 	generation.committedCount = max(generation.committedCount, message.CommittedCount)
 	for _, header := range message.Headers {

@@ -9,19 +9,27 @@ import (
 // A writer passes the window that preceded it to its observer. Commits do not wait for that. All headers arrive in one round
 // trip, and the payloads follow, newest first.
 
+// tickHistory asks for the window until it has expired. It asks for an abandoned generation for as long as that may lack a
+// committed record, because no other node can have given its last records to an archiver.
 func (w *Writer) tickHistory() {
 	l, now := w.history, w.node.readClock()
-	if now-l.listedAt < pingInterval+2*calculateAllowance(w.node.GetQueueDelay()) {
+	isExpired, interval := len(l.generations) > 0 && now-l.startedAt > RecoveryPeriod && l.isExpired(), pingInterval
+	if isExpired {
+		interval = ProgressTimeout
+	}
+	if now-l.listedAt < interval+2*calculateAllowance(w.node.GetQueueDelay()) {
 		return
 	}
 	l.listedAt = now
 	l.pending = slices.DeleteFunc(l.pending, func(record *historyRecord) bool { return now > record.abandonAt })
 	isListed := true
 	for _, generation := range l.generations {
-		l.requestList(generation)
-		isListed = !w.requestTailList(generation) && len(generation.unlistedHolders) == 0 && isListed
+		if !isExpired || generation.IsAbandoned && !l.hasAllCommits(generation) {
+			l.requestList(generation)
+			isListed = !w.requestTailList(generation) && len(generation.unlistedHolders) == 0 && isListed
+		}
 	}
-	if isListed || now-l.startedAt > RecoveryPeriod && l.isExpired() {
+	if w.provePreviousEnd(); isListed {
 		l.generations = nil
 	}
 }
@@ -46,6 +54,7 @@ func (w *Writer) receiveHistory(message *Message) {
 	if message.Type == TypeListReply {
 		if generation := w.history.addList(message); generation != nil {
 			w.announceRecords(generation)
+			w.provePreviousEnd()
 		}
 	} else if w.history.takePending(message) != nil {
 		w.node.observer.OnHistoryLoaded(w, []*media.Record{message.Record})
@@ -68,6 +77,55 @@ func (w *Writer) announceRecords(generation *generationHistory) {
 		w.history.sortPending()
 		w.node.observer.OnHistoryLoaded(w, announced)
 	}
+}
+
+// recordAnswer considers only a holder's first list. A later one can have copies from the other holders.
+func (g *generationHistory) recordAnswer(holder string, hasRecords bool) {
+	if slices.Contains(g.Holders, holder) && !slices.Contains(g.answeredHolders, holder) {
+		if g.answeredHolders = append(g.answeredHolders, holder); hasRecords {
+			g.storingHolders = append(g.storingHolders, holder)
+		}
+	}
+}
+
+// hasBeenMemberSince reports whether a node has stored a generation after generations[index].
+func (l *historyLoader) hasBeenMemberSince(name string, index int) bool {
+	return slices.Contains(l.channel.state.listHolders(0), name) ||
+		slices.ContainsFunc(l.generations[:index], func(later *generationHistory) bool { return slices.Contains(later.Holders, name) })
+}
+
+// provePreviousEnd sets previousEnd once the lists contain every record that the previous timeline can have committed.
+func (w *Writer) provePreviousEnd() {
+	l := w.history
+	if l.previousEnd.Timeline != 0 || w.Timeline == w.BroadcastID() {
+		return
+	}
+	for _, generation := range l.generations {
+		if generation.Timeline == w.Timeline {
+			continue
+		} else if generation.IsAbandoned && !l.hasAllCommits(generation) {
+			return
+		}
+		if end := generation.findEnd(w.node); end > 0 {
+			l.previousEnd = media.TimelineEnd{Timeline: generation.Timeline, EndIndex: end}
+			return
+		}
+	}
+}
+
+// hasAllCommits reports whether each record that an abandoned generation has committed is announced. Such a record is on copyCount
+// of at most storeCount members. An empty list counts only from a holder that has other records, and so has kept its disk.
+func (l *historyLoader) hasAllCommits(abandoned *generationHistory) bool {
+	intactCount := 0
+	for _, holder := range abandoned.answeredHolders {
+		if slices.ContainsFunc(l.generations, func(g *generationHistory) bool { return slices.Contains(g.storingHolders, holder) }) {
+			intactCount++
+		}
+	}
+	unknownCount := min(len(abandoned.Holders)-intactCount, max(storeCount-len(abandoned.storingHolders), 0))
+	return unknownCount < copyCount && !slices.ContainsFunc(abandoned.records, func(record *historyRecord) bool {
+		return !record.isAnnounced && len(record.holders)+unknownCount >= copyCount
+	})
 }
 
 // RequestPayload makes the channel's local writer pass a committed record to Observer.OnHistoryLoaded, ahead of its history.

@@ -4,7 +4,6 @@ package archiver
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -30,9 +29,11 @@ type Config struct {
 	Self      topology.Node
 	Directory topology.Directory
 	Archive   *archive.Archive
-	// Spool is on the local disk. MeasureSpoolLimit returns the bytes that it may hold, given those that it has at the start.
+	// Spool is on the local disk. MeasureSpoolLimit returns the bytes that it may hold, given those that it has, and
+	// MeasureFreeSize the free bytes of its disk.
 	Spool             objectstore.Store
 	MeasureSpoolLimit func(spooledSize int64) int64
+	MeasureFreeSize   func() int64
 	// Watch is fanout.Node.Watch, and ListSubscriptions is fanout.Node.ListChannels.
 	Watch             func(channelName string, onChange func(fanout.View)) (cancel func())
 	ListSubscriptions func() []fanout.ChannelStatus
@@ -72,13 +73,20 @@ type Archiver struct {
 	tasks          sync.WaitGroup
 	isDraining     atomic.Bool
 	isStoreChecked atomic.Bool
+	// recordingContext is the parent of each recorder's. A drain ends it, by stopTime unless that is nil.
+	recordingContext context.Context
+	stopRecording    context.CancelCauseFunc
+	stopTime         atomic.Pointer[time.Time]
+	recorderCount    atomic.Int64
+	// drainingOriginSeenAt is when an origin that has records last answered that it is draining.
+	drainingOriginSeenAt atomic.Pointer[time.Time]
 	// isStandby has an entry for each channel ID that this node records.
 	isStandby atomic.Pointer[map[uint64]bool]
 	// hasNewReview tells the janitor that an upload has scheduled a review.
 	hasNewReview atomic.Bool
-	// recorders maps a channel name to its *recorder, and reports an origin's name to the coverage of its channels.
-	recorders sync.Map
-	reports   atomic.Pointer[map[string][]channelCoverage]
+	// recorders maps a channel name to its *recorder, and namesByParent an origin's name to the channels that it supplies.
+	recorders     sync.Map
+	namesByParent atomic.Pointer[map[string][]string]
 
 	assignerMutex sync.Mutex
 	assigner      assigner
@@ -88,18 +96,19 @@ type Archiver struct {
 }
 
 // New loads the spool of an earlier process.
-func New(ctx context.Context, config Config) (a *Archiver, err error) {
-	a = &Archiver{
-		Config: config, spool: spool{files: config.Spool}, uploadSlots: semaphore.NewWeighted(maxUploadCount),
+func New(ctx context.Context, config Config) *Archiver {
+	a := &Archiver{
+		Config: config, uploadSlots: semaphore.NewWeighted(maxUploadCount),
 		warnings: rate.Sometimes{Interval: time.Second}, uploaders: map[archive.RecordingID]*uploader{},
 	}
+	a.spool = spool{
+		files: config.Spool, measureLimit: config.MeasureSpoolLimit, measureFreeSize: config.MeasureFreeSize, onCorruption: a.reportCorruption, logger: config.Logger,
+	}
+	a.recordingContext, a.stopRecording = context.WithCancelCause(ctx)
 	a.Archive, a.metrics = config.Archive.WithClock(), newMetrics(a)
 	a.isStandby.Store(new(map[uint64]bool))
-	if a.loaded, err = a.spool.loadEntries(ctx, a.reportCorruption); err != nil {
-		return nil, fmt.Errorf("load the spool: %w", err)
-	}
-	a.spool.limit = config.MeasureSpoolLimit(a.spool.getSize())
-	return a, nil
+	a.loaded = a.spool.loadEntries(ctx)
+	return a
 }
 
 func (a *Archiver) warn(message string, attributes ...any) {
@@ -115,10 +124,12 @@ func (a *Archiver) reportCorruption(err error) {
 func (a *Archiver) Run(ctx context.Context) {
 	a.ctx = ctx
 	defer a.tasks.Wait()
+	defer a.stopRecording(nil)
 	for _, entry := range a.loaded {
 		a.enqueueChunk(entry)
 	}
 	a.loaded = nil
+	a.tasks.Go(func() { a.spool.retryUnreadableFiles(ctx, func(entry *spoolEntry) { a.enqueueChunk(entry) }) })
 	a.tasks.Go(func() { (&janitor{Archiver: a, applied: map[uint64]archive.Channel{}}).run(ctx) })
 	a.updateAssigner()
 	a.tasks.Go(func() { a.followOrigins(ctx) })
@@ -132,9 +143,10 @@ func (a *Archiver) Run(ctx context.Context) {
 				continue // The recorder of a deleted channel continues to the broadcast's end.
 			}
 			if assigned := a.assign(channelID, broadcast.Region); assigned != unassigned {
-				if isAssigned[name], isStandby[channelID] = true, assigned == standby; stops[name] == nil {
-					recorderContext, stop := context.WithCancelCause(ctx)
+				if isAssigned[name], isStandby[channelID] = true, assigned == standby; stops[name] == nil && a.recordingContext.Err() == nil {
+					recorderContext, stop := context.WithCancelCause(a.recordingContext)
 					stops[name] = stop
+					a.recorderCount.Add(1)
 					a.tasks.Go(func() { a.recordChannel(recorderContext, name) })
 				}
 			}
@@ -146,18 +158,10 @@ func (a *Archiver) Run(ctx context.Context) {
 			} else if !isListed {
 				stop(errBroadcastGone)
 			}
-			stop(nil)
+			stop(errUnassigned)
 			delete(stops, name)
 		}
 		a.metrics.channelCount.Set(float64(len(stops)))
-	}
-}
-
-// Drain returns when the archive has all that was spooled before the call, or when ctx ends. The recording continues meanwhile.
-func (a *Archiver) Drain(ctx context.Context) {
-	a.isDraining.Store(true)
-	for startedAt := time.Now(); a.findOldestChunkTime().Before(startedAt) && ctx.Err() == nil; {
-		wait.Sleep(ctx, 50*time.Millisecond)
 	}
 }
 
@@ -169,12 +173,14 @@ func (a *Archiver) isPrimary(channelID uint64) bool {
 
 // recordChannel runs until ctx ends.
 func (a *Archiver) recordChannel(ctx context.Context, name string) {
-	r := newRecorder(name, a, recorderConfig{a.FindChannel, a.GetAudience, a.metrics.droppedSegmentCount})
+	defer a.recorderCount.Add(-1)
+	r := newRecorder(name, a)
 	a.recorders.Store(name, r)
 	defer a.recorders.CompareAndDelete(name, r)
 	r.run(ctx, a.Watch(name, r.handleView))
 }
 
+// selectStoredSegments returns those of segments that need not be recorded.
 func (a *Archiver) selectStoredSegments(ctx context.Context, segments []takenSegment) (stored []takenSegment) {
 	ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
 	defer cancel()
@@ -198,10 +204,10 @@ func (a *Archiver) selectStoredSegments(ctx context.Context, segments []takenSeg
 
 // storeChunk moves a chunk to the archive, or else to the spool.
 func (a *Archiver) storeChunk(ctx context.Context, flushed *chunk) (hasMedia bool) {
-	if a.isPrimary(flushed.Channel.ID) && a.uploadFromMemory(ctx, flushed) {
+	if a.isPrimary(flushed.Channel.ID) && a.uploadFromMemory(a.ctx, flushed) {
 		return true
 	}
-	entry, err := a.spool.writeChunkOrHeaders(ctx, flushed)
+	entry, err := a.spool.writeChunkOrHeaders(context.WithoutCancel(ctx), flushed) // A recorder flushes its last chunk when it stops.
 	if err != nil {
 		a.metrics.droppedSegmentCount.Add(float64(len(flushed.Segments)))
 		a.warn("segments were not spooled, and are missing unless another node has them", "channel", flushed.Channel.Name, "error", err)

@@ -37,6 +37,8 @@ type pendingSegment struct {
 	// successor is the header that follows records in the window, or nil.
 	successor  *media.Header
 	isInWindow bool
+	// isLate reports that a later record was in the window when the segment was first seen.
+	isLate bool
 	// delayStart is when the segment was first seen next to a change of the timeline, and blockStart when it first held back another.
 	delayStart, blockStart time.Time
 }
@@ -54,6 +56,18 @@ type assembler struct {
 type takenSegment struct {
 	id archive.RecordingID
 	archive.SourceSegment
+	// isLate is that of the pendingSegment.
+	isLate bool
+}
+
+// keepRecordedRungs replaces the records with copies that have only what a recording needs.
+func (s takenSegment) keepRecordedRungs(selectRungs func(media.Ladder) media.RungSet) {
+	for index, record := range s.Records {
+		rungs := selectRungs(record.Ladder)
+		if s.Records[index] = selectRecord(record, rungs, s.IsMediaLost); rungs == 0 {
+			s.Records[index].Captions = nil // A channel that records no media records no captions either.
+		}
+	}
 }
 
 // payloadRequest names rungs of one record.
@@ -84,7 +98,7 @@ func (a *assembler) observe(channelID uint64, window fanout.Window) {
 			segment.previousSequence = window[start-1].Sequence
 		}
 		if end < len(window) {
-			segment.successor = &window[end].Header
+			segment.successor, segment.isLate = &window[end].Header, segment.isLate || len(segment.records) == 0
 		}
 		for index, record := range window[start:end] {
 			if index == len(segment.records) {
@@ -116,6 +130,7 @@ func (s *pendingSegment) toTaken() takenSegment {
 	return takenSegment{
 		archive.RecordingID{ChannelID: s.channelID, BroadcastID: s.records[0].BroadcastID},
 		archive.SourceSegment{Records: slices.Clone(s.records), PreviousSequence: s.previousSequence},
+		s.isLate,
 	}
 }
 
@@ -183,12 +198,7 @@ func (a *assembler) take(now time.Time, selectRungs func(uint64, media.Ladder) m
 		result := segment.toTaken()
 		// The last records of a broadcast that has vanished are all that there is. Those before a hole are not.
 		result.IsMediaLost = len(missing) > 0 || !hasAllRecords && segment.successor != nil && segment.successor.Timeline == segment.timeline
-		for index, record := range result.Records {
-			rungs := selectRungs(segment.channelID, record.Ladder)
-			if result.Records[index] = selectRecord(record, rungs, result.IsMediaLost); rungs == 0 {
-				result.Records[index].Captions = nil // A channel that records no media records no captions either.
-			}
-		}
+		result.keepRecordedRungs(func(ladder media.Ladder) media.RungSet { return selectRungs(segment.channelID, ladder) })
 		taken, a.takenCounts[segment.segmentKey] = append(taken, result), len(segment.records)
 		return true
 	})

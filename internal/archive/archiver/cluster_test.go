@@ -52,13 +52,18 @@ const (
 
 // testCluster has one channel, its writer's window, and archivers, in virtual time.
 type testCluster struct {
-	t          *testing.T
-	store      archivetest.MemoryStore
-	fault      atomic.Int32
-	nodes      []*testNode
-	spoolLimit int64
-	log        *mediatest.Log
-	tasks      sync.WaitGroup
+	t           *testing.T
+	store       archivetest.MemoryStore
+	fault       atomic.Int32
+	nodes       []*testNode
+	spoolLimit  int64
+	log         *mediatest.Log
+	tasks       sync.WaitGroup
+	viewerCount atomic.Int64
+	// previousEnd is what the writer has proven of the last lost timeline.
+	previousEnd media.TimelineEnd
+	// onPublish is nil, or passes each record to a testOrigin.
+	onPublish func(*media.Record)
 	// dateOffset is the error of the writer's clock.
 	dateOffset time.Duration
 	// listOrigins and dialer reach a testOrigin.
@@ -79,9 +84,10 @@ type testCluster struct {
 
 type testNode struct {
 	topology.Node
-	spool    archivetest.MemoryStore
-	archiver *Archiver
-	kill     func()
+	spool        archivetest.MemoryStore
+	archiver     *Archiver
+	kill         func()
+	hasDiskFault atomic.Bool
 	// killedAt is zero while the node runs.
 	killedAt atomic.Pointer[time.Time]
 }
@@ -99,6 +105,7 @@ func runCluster(t *testing.T, nodeCount int, test func(c *testCluster)) {
 			channel: archive.Channel{ID: testID.ChannelID, Name: channelName}, subscriptions: map[*testSubscription]bool{},
 			listOrigins: func() []topology.Node { return nil },
 		}
+		c.viewerCount.Store(testViewerCount)
 		for index := range nodeCount {
 			name := fmt.Sprint("archiver-", index)
 			c.nodes = append(c.nodes, &testNode{Node: topology.Node{Name: name, Zone: name}, spool: archivetest.NewMemoryStore(), kill: func() {}})
@@ -131,7 +138,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		store, spool, requestCount := c.store, node.spool, new(atomic.Int64)
 		// A killed process completes no write.
 		spool.Intercept = func(_ context.Context, apply func() error) error {
-			if ctx.Err() != nil {
+			if ctx.Err() != nil || node.hasDiskFault.Load() {
 				return errInjected
 			}
 			return apply()
@@ -154,15 +161,15 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 			}
 			return apply()
 		}
-		archiver, err := New(ctx, Config{
-			Self: node.Node, Directory: c, Archive: archive.New(store), Spool: spool, MeasureSpoolLimit: func(int64) int64 { return c.spoolLimit },
+		archiver := New(ctx, Config{
+			MeasureFreeSize: func() int64 { return 0 },
+			Self:            node.Node, Directory: c, Archive: archive.New(store), Spool: spool, MeasureSpoolLimit: func(int64) int64 { return c.getSpoolLimit() },
 			ListOrigins: c.listOrigins, ListSubscriptions: c.listChannels, Dialer: c.dialer,
 			Watch: c.watchChannel, ListBroadcasts: c.listBroadcasts, FindChannel: func(string) archive.Channel { return c.getChannel() },
 			ListChannels:  func() ([]archive.Channel, bool) { return []archive.Channel{c.getChannel()}, true },
 			ConfirmCaches: func(context.Context) error { return c.getEtcdError() },
-			GetAudience:   func(string) Audience { return Audience{ViewerCount: testViewerCount} }, Logger: slog.New(slog.DiscardHandler),
+			GetAudience:   func(string) Audience { return Audience{ViewerCount: int(c.viewerCount.Load())} }, Logger: slog.New(slog.DiscardHandler),
 		})
-		require.NoError(c.t, err)
 		node.archiver = archiver
 		node.killedAt.Store(nil)
 		node.kill = func() {
@@ -177,6 +184,12 @@ func (c *testCluster) getChannel() archive.Channel {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.channel
+}
+
+func (c *testCluster) getSpoolLimit() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.spoolLimit
 }
 
 func (c *testCluster) getEtcdError() error {
@@ -253,7 +266,8 @@ func (c *testCluster) pushWindow(subscription *testSubscription, sent *media.Rec
 
 func (c *testCluster) publishRecord(record *media.Record) {
 	if record.Part == 0 {
-		record.BroadcastID = testID.BroadcastID
+		record.BroadcastID, record.PreviousEnd = testID.BroadcastID, c.previousEnd
+		record.ViewerCount, record.HasViewerCount = int(c.viewerCount.Load()), true
 	}
 	record.CaptureDate = time.Now().UTC().Add(c.dateOffset - media.TicksToDuration(record.Duration))
 	c.update(func() {
@@ -262,6 +276,9 @@ func (c *testCluster) publishRecord(record *media.Record) {
 			c.pushWindow(subscription, record)
 		}
 	})
+	if c.onPublish != nil {
+		c.onPublish(record)
+	}
 }
 
 // broadcastFor publishes parts in real time.
@@ -276,7 +293,7 @@ func (c *testCluster) broadcastFor(duration time.Duration) {
 func (c *testCluster) loseTimeline() {
 	if len(c.log.Records) > 0 {
 		last := c.log.Records[len(c.log.Records)-1]
-		c.log = mediatest.NewLog(last.Timeline+1, last.Sequence+4000)
+		c.log, c.previousEnd = mediatest.NewLog(last.Timeline+1, last.Sequence+4000), media.TimelineEnd{Timeline: last.Timeline, EndIndex: last.Index + 1}
 	}
 }
 
@@ -296,7 +313,7 @@ func (c *testCluster) listMissingSequences() (missing []uint64) {
 	expected = expected[:len(expected)-1]
 	for segment, err := range recording.Segments(c.t.Context(), 0, math.MaxUint64) {
 		require.NoError(c.t, err)
-		if segment.IsMissing && (len(expected) == 0 || segment.Sequence != expected[0].Records[0].Sequence) {
+		if segment.IsSpare() || segment.IsMissing && (len(expected) == 0 || segment.Sequence != expected[0].Records[0].Sequence) {
 			continue // At a change of the timeline, their count is an estimate.
 		}
 		require.NotEmpty(c.t, expected)

@@ -17,7 +17,7 @@ import (
 const serviceName = "origin-spool"
 
 const (
-	// typeReport has the coverage of the channels that the origin writes. The answer lists the IDs of the channels that have chunks.
+	// typeReport has the coverage of the channels that the origin writes. The answer describes what the origin keeps.
 	typeReport wire.MessageType = iota + 1
 	// typeFetch has a channel ID. The answer has the key of its oldest chunk, if there is one, and the file as its payload.
 	typeFetch
@@ -37,10 +37,14 @@ type channelCoverage struct {
 
 // spoolMessage is the body of every message of the service.
 type spoolMessage struct {
-	channels   []channelCoverage
-	channelIDs []uint64
-	channelID  uint64
-	key        string
+	channels []channelCoverage
+	// channelIDs have chunks. Any archiver may collect offeredChannelIDs, and the others are left to their primaries.
+	channelIDs, offeredChannelIDs []uint64
+	// channelNames are those whose coverage the origin needs, also if it no longer writes them.
+	channelNames []string
+	isDraining   bool
+	channelID    uint64
+	key          string
 }
 
 func (m *spoolMessage) visitFields(f *codec.Fields) {
@@ -51,6 +55,9 @@ func (m *spoolMessage) visitFields(f *codec.Fields) {
 	f.UintList(2, &m.channelIDs)
 	codec.Uint(f, 3, &m.channelID)
 	codec.Text(f, 4, &m.key)
+	f.UintList(5, &m.offeredChannelIDs)
+	f.TextList(6, &m.channelNames)
+	f.Bool(7, &m.isDraining)
 }
 
 func sendRequest(conn *wire.Conn, messageType wire.MessageType, request spoolMessage) (answer spoolMessage, payload []byte, err error) {
@@ -66,7 +73,7 @@ func sendRequest(conn *wire.Conn, messageType wire.MessageType, request spoolMes
 func (a *Archiver) followOrigins(ctx context.Context) {
 	stops := map[topology.Node]context.CancelFunc{}
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, reportInterval) {
-		a.updateReports()
+		a.updateParents()
 		origins := a.ListOrigins()
 		for origin, stop := range stops {
 			if !slices.Contains(origins, origin) {
@@ -88,31 +95,46 @@ func (a *Archiver) followOrigins(ctx context.Context) {
 	}
 }
 
-// updateReports groups the recorders' coverage by the origin from which they receive their channels.
-func (a *Archiver) updateReports() {
-	reports := map[string][]channelCoverage{}
+// updateParents groups the channels by the origin from which this node receives them.
+func (a *Archiver) updateParents() {
+	namesByParent := map[string][]string{}
 	for _, channel := range a.ListSubscriptions() {
-		if running, isRunning := a.recorders.Load(channel.Name); isRunning {
-			reports[channel.Parent] = append(reports[channel.Parent], channelCoverage{channel.Name, running.(*recorder).getCoverage()})
+		namesByParent[channel.Parent] = append(namesByParent[channel.Parent], channel.Name)
+	}
+	a.namesByParent.Store(&namesByParent)
+}
+
+// buildReport returns the coverage of those of the named channels that this node records.
+func (a *Archiver) buildReport(names []string) (report spoolMessage) {
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		if running, isRunning := a.recorders.Load(name); isRunning {
+			report.channels = append(report.channels, channelCoverage{name, running.(*recorder).getCoverage()})
 		}
 	}
-	a.reports.Store(&reports)
+	return report
 }
 
 func (a *Archiver) followOrigin(ctx context.Context, origin topology.Node) error {
 	conn := a.Dialer.Connect(origin.PeerAddress, serviceName, serviceOptions)
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
+	var answer spoolMessage
 	for {
 		nextReportAt := time.Now().Add(reportInterval)
-		answer, _, err := sendRequest(conn, typeReport, spoolMessage{channels: (*a.reports.Load())[origin.Name]})
-		if err != nil {
+		report := a.buildReport(slices.Concat((*a.namesByParent.Load())[origin.Name], answer.channelNames))
+		var err error
+		if answer, _, err = sendRequest(conn, typeReport, report); err != nil {
 			return err
 		}
-		// One archiver takes all of a channel's chunks, since each of two would wait for the other's uploads.
-		channelIDs := slices.DeleteFunc(answer.channelIDs, func(channelID uint64) bool { return a.assign(channelID, origin.Region) != primary })
+		if answer.isDraining && len(answer.channelNames)+len(answer.channelIDs) > 0 {
+			a.drainingOriginSeenAt.Store(new(time.Now()))
+		}
+		channelIDs := slices.DeleteFunc(answer.channelIDs, func(channelID uint64) bool {
+			return a.assign(channelID, origin.Region) != primary && !slices.Contains(answer.offeredChannelIDs, channelID)
+		})
 		// Half of the spool is left to live channels.
-		for len(channelIDs) > 0 && time.Now().Before(nextReportAt) && a.spool.mediaSize.Load() <= a.spool.limit/2 {
+		for len(channelIDs) > 0 && time.Now().Before(nextReportAt) && a.recordingContext.Err() == nil && a.spool.mediaSize.Load() <= a.spool.getLimit()/2 {
 			index := rand.IntN(len(channelIDs))
 			if isCollected, err := a.collectChunk(ctx, conn, channelIDs[index]); err != nil {
 				return err

@@ -21,7 +21,7 @@ func newMetrics(a *Archiver) metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	addGauge("vaselka_archive_spool_bytes", "Bytes in the spool.", func() float64 { return float64(a.spool.getSize()) })
-	addGauge("vaselka_archive_spool_limit_bytes", "Bytes that the spool may hold.", func() float64 { return float64(a.spool.limit) })
+	addGauge("vaselka_archive_spool_limit_bytes", "Bytes that the spool may hold.", func() float64 { return float64(a.spool.getLimit()) })
 	addGauge("vaselka_archive_backlog_seconds", "Age of the oldest chunk in the spool.", func() float64 { return time.Since(a.findOldestChunkTime()).Seconds() })
 	return metrics{
 		channelCount:        factory.NewGauge(prometheus.GaugeOpts{Name: "vaselka_archive_channels", Help: "Channels that this archiver records."}),

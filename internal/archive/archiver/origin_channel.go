@@ -1,152 +1,183 @@
 package archiver
 
 import (
-	"context"
+	"cmp"
 	"slices"
-	"sync"
+	"time"
 
-	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/archive"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 )
 
-// reportTimeoutCount is the number of report intervals after which a segment is overdue. An archiver needs up to five for a chunk, its
-// upload and the report. The rest of partlog.RecordRetention, which is all that a lost timeline has, is left to fetch the payloads.
-const reportTimeoutCount = 7
+const (
+	// spoolDelay is the age at which an unreported segment moves from memory to the spool. An archiver needs up to five seconds for
+	// a chunk, its upload and the report.
+	spoolDelay = 7 * reportInterval
+	// historySpoolDelay lets archivers report to a new writer, whose history is older than spoolDelay at once.
+	historySpoolDelay = 3 * reportInterval
+	// maxHeldSegmentCount bounds the memory of a channel while the spool's disk hangs. It exceeds a writer's history.
+	maxHeldSegmentCount = 2 * maxPendingCount
+)
 
-// writtenChannel is an OriginSpool's state of a channel that has a window. It is the destination of its recorder.
+// heldSegment has the records of one segment that this origin has committed or loaded.
+type heldSegment struct {
+	segmentKey
+	// records is sorted. Until the writer's history is loaded, it can have holes and lack payloads.
+	records          []*media.Record
+	previousSequence uint64
+	// isClosed reports that the segment's last record is known.
+	isClosed bool
+	// extendedAt is when records last grew.
+	extendedAt time.Time
+}
+
+// listLeadingRecords returns the consecutive records from part 0.
+func (s *heldSegment) listLeadingRecords() []*media.Record {
+	count := 0
+	for count < len(s.records) && s.records[count].Part == count {
+		count++
+	}
+	return s.records[:count:count]
+}
+
+func describeRecords(records []*media.Record) recordRange {
+	return recordRange{records[0].Timeline, records[0].Index, records[len(records)-1].Index + 1}
+}
+
+// writtenChannel holds the records of a channel that this origin writes or has written, until an archiver reports them or they are
+// spooled. It has no I/O and no clock.
 type writtenChannel struct {
-	*OriginSpool
 	name string
-	// earlierEnds has the window's last position at each of the recent checks, oldest first. It and stop belong to OriginSpool.Run.
-	earlierEnds []media.Position
-	stop        context.CancelFunc
+	// channel has the newest known settings, which outlast the channel's deletion.
+	channel archive.Channel
+	// firstSequence is above the records of a deleted channel of the same name.
+	firstSequence uint64
+	// lastSequence is that of the newest record.
+	lastSequence uint64
+	// isWithdrawn reports that the writer has stopped, so that no further record or payload arrives.
+	isWithdrawn bool
+	// isStoring reports that the result of takeDueSegments is being written.
+	isStoring bool
+	// segments is sorted by sequence number. covered has the records that need no further copy.
+	segments []*heldSegment
+	covered  coverage
+}
 
-	// mutex guards the other fields, which the tree's and the log's callbacks use.
-	mutex sync.Mutex
-	// reported is what archivers have, and spooled what this origin has.
-	reported, spooled coverage
-	// The records of view from firstSequence up to confirmedEnd belong to channelID. Others may be of another channel of this name.
-	view                     fanout.View
-	channelID, firstSequence uint64
-	confirmedEnd             media.Position
-	// recorder is nil unless one runs.
-	recorder *recorder
+func (c *writtenChannel) addRecord(record *media.Record, now time.Time) {
+	if record.Sequence < c.firstSequence {
+		return
+	}
+	index, isFound := slices.BinarySearchFunc(c.segments, record.Sequence, func(segment *heldSegment, sequence uint64) int {
+		return cmp.Compare(segment.sequence, sequence)
+	})
+	if !isFound {
+		c.segments = slices.Insert(c.segments, index, &heldSegment{segmentKey: segmentKey{record.Timeline, record.Sequence}})
+	}
+	segment := c.segments[index]
+	c.lastSequence = max(c.lastSequence, record.Sequence)
+	c.segments = slices.Delete(c.segments, 0, max(len(c.segments)-maxHeldSegmentCount, 0))
+	index, isFound = slices.BinarySearchFunc(segment.records, record.Part, func(held *media.Record, part int) int { return held.Part - part })
+	if isFound {
+		segment.records[index] = segment.records[index].MergePayload(record)
+	} else {
+		segment.records, segment.extendedAt = slices.Insert(segment.records, index, record), now
+	}
 }
 
 func (c *writtenChannel) addReport(report coverage) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	for _, reported := range report {
-		c.reported = c.reported.withRange(reported)
+		c.covered = c.covered.withRange(reported)
 	}
 }
 
-// checkWindow runs a recorder while the window has an overdue segment.
-func (c *writtenChannel) checkWindow(ctx context.Context, tasks *sync.WaitGroup, window fanout.Window) {
-	end := window.Last().Position
-	if c.earlierEnds = append(c.earlierEnds, end); len(c.earlierEnds) <= reportTimeoutCount {
-		return
-	}
-	dueEnd := c.earlierEnds[0]
-	if c.earlierEnds = slices.Delete(c.earlierEnds, 0, 1); !c.hasUnreportedSegment(window, dueEnd) {
-		c.stopRecorder()
-		return
-	}
-	if c.stop == nil {
-		ctx, c.stop = context.WithCancel(ctx)
-		started := newRecorder(c.name, c, recorderConfig{c.FindChannel, c.GetAudience, c.droppedSegmentCount})
-		c.setRecorder(started)
-		tasks.Go(func() { started.run(ctx, c.Watch(c.name, c.handleView)) })
-	}
-	c.Source.Confirm([]string{c.name}, func(_ string, confirmation partlog.Confirmation) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if confirmation.ChannelID != 0 {
-			c.channelID, c.firstSequence, c.confirmedEnd = confirmation.ChannelID, confirmation.ChannelFirstSequence, end
-			c.forwardView()
+// linkSegments gives each segment what its neighbours show, before those are released.
+func (c *writtenChannel) linkSegments() {
+	for index, segment := range c.segments {
+		last := segment.records[len(segment.records)-1]
+		segment.isClosed = segment.isClosed || last.NextPosition().Part == 0
+		if index+1 < len(c.segments) {
+			next := c.segments[index+1]
+			next.previousSequence = max(next.previousSequence, segment.sequence)
+			segment.isClosed = segment.isClosed || next.timeline == segment.timeline && next.records[0].Index == last.Index+1
 		}
-	})
+	}
 }
 
-// hasUnreportedSegment considers the segments that start in the window, and had ended or lost their timeline by dueEnd.
-func (c *writtenChannel) hasUnreportedSegment(window fanout.Window, dueEnd media.Position) bool {
-	c.mutex.Lock()
-	reported := c.reported
-	c.mutex.Unlock()
-	var first *media.Record
-	for index, record := range window {
-		if dueEnd.IsBefore(record.Position) {
-			break
-		}
-		if record.Part == 0 {
-			first = record
-		}
-		isLast := record.NextPosition().Part == 0 || index+1 < len(window) && window[index+1].Timeline != record.Timeline
-		if isLast && first != nil && first.Sequence == record.Sequence && !reported.containsRange(recordRange{first.Timeline, first.Index, record.Index + 1}) {
+// releaseSegments drops the segments that are covered, or whose start is lost. One that can still grow stays, because a longer copy
+// needs its first records.
+func (c *writtenChannel) releaseSegments(now time.Time) {
+	c.linkSegments()
+	c.segments = slices.DeleteFunc(c.segments, func(segment *heldSegment) bool {
+		leading, isFinal := segment.listLeadingRecords(), c.isWithdrawn || now.Sub(segment.extendedAt) >= partlog.RecoveryPeriod
+		if len(leading) > 0 && leading[0].BroadcastID == 0 { // A writer of an earlier release has named no recording.
 			return true
+		} else if c.covered.containsRange(describeRecords(segment.records)) {
+			return segment.isClosed || c.isWithdrawn
 		}
-	}
-	return false
+		return isFinal && len(leading) < len(segment.records) && (len(leading) == 0 || c.covered.containsRange(describeRecords(leading)))
+	})
 }
 
-func (c *writtenChannel) setRecorder(running *recorder) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.recorder, c.view = running, fanout.View{}
-}
-
-func (c *writtenChannel) stopRecorder() {
-	if c.stop != nil {
-		c.stop()
-		c.stop = nil
-		c.setRecorder(nil)
+// takeDueSegments returns the uncovered segments that must be spooled, and the records whose payloads the others still lack. With
+// isUrgent, every segment of a withdrawn channel is due.
+func (c *writtenChannel) takeDueSegments(now time.Time, isUrgent bool) (taken []takenSegment, awaited []*media.Header) {
+	var newerTicks int64
+	for _, segment := range c.segments {
+		newerTicks += sumDurations(segment.records)
 	}
-}
-
-func (c *writtenChannel) handleView(view fanout.View) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.recorder != nil {
-		c.view = view
-		c.forwardView()
-	}
-}
-
-// forwardView gives the recorder the view that an archiver would have.
-func (c *writtenChannel) forwardView() {
-	window := c.view.Window
-	start, _ := window.Search(media.Position{Sequence: c.firstSequence})
-	end, isFound := window.Search(c.confirmedEnd)
-	if c.recorder == nil || !isFound || end < start {
-		return
-	}
-	c.recorder.handleView(fanout.View{
-		Window: window[start : end+1], ChannelID: c.channelID, SelectRungs: func(_, _ media.RungSet) {},
-		FetchPayload: func(_ media.RungSet, position media.Position) {
-			if record := window.FindRecord(position); record != nil {
-				c.Source.RequestPayload(c.name, &record.Header)
+	// open is the chunk that the taken segments end with. Later ones complete it, so that it is the same object as an archiver's.
+	var open chunk
+	for _, segment := range c.segments {
+		newerTicks -= sumDurations(segment.records)
+		records, heldDuration := segment.listLeadingRecords(), now.Sub(segment.extendedAt)
+		isGrowing := segment.sequence == c.lastSequence && !segment.isClosed && !c.isWithdrawn
+		if len(records) == 0 || isGrowing || c.covered.containsRange(describeRecords(records)) {
+			continue
+		}
+		result := takenSegment{
+			id:            archive.RecordingID{ChannelID: c.channel.ID, BroadcastID: records[0].BroadcastID},
+			SourceSegment: archive.SourceSegment{Records: slices.Clone(records), PreviousSequence: segment.previousSequence},
+		}
+		continuesChunk := len(open.Segments) > 0 && open.isContinuedBy(result)
+		isOld := heldDuration >= spoolDelay || heldDuration >= historySpoolDelay && media.TicksToDuration(newerTicks) >= spoolDelay
+		if !isOld && (!isUrgent || !c.isWithdrawn) && (!continuesChunk || !segment.isClosed) {
+			continue
+		}
+		awaitedCount := len(awaited)
+		for _, record := range records {
+			if record.MissingRungs()&c.channel.Settings.SelectRecordedRungs(record.Ladder) != 0 {
+				awaited, result.IsMediaLost = append(awaited, &record.Header), true
 			}
-		},
-	})
-}
-
-func (c *writtenChannel) selectStoredSegments(_ context.Context, segments []takenSegment) []takenSegment {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return slices.DeleteFunc(segments, func(segment takenSegment) bool {
-		records := describeRange(segment.Describe())
-		return !c.reported.containsRange(records) && !c.spooled.containsRange(records)
-	})
-}
-
-func (c *writtenChannel) storeChunk(ctx context.Context, flushed *chunk) (hasMedia bool) {
-	if hasMedia = c.OriginSpool.storeChunk(ctx, c.name, flushed); hasMedia {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		for _, segment := range flushed.Segments {
-			c.spooled = c.spooled.withSegment(segment.Describe())
+		}
+		if result.IsMediaLost && !c.isWithdrawn && heldDuration < partlog.RecoveryPeriod {
+			continue
+		}
+		taken, awaited, c.covered = append(taken, result), awaited[:awaitedCount], c.covered.withRange(describeRecords(records))
+		if open = (chunk{result.id.BroadcastID, archive.Batch{Channel: c.channel, Segments: []archive.SourceSegment{result.SourceSegment}}}); open.isComplete() {
+			open = chunk{}
 		}
 	}
-	return hasMedia
+	return taken, awaited
+}
+
+func sumDurations(records []*media.Record) (ticks int64) {
+	for _, record := range records {
+		ticks += record.Duration
+	}
+	return ticks
+}
+
+// buildChunks groups the segments of a writtenChannel as an archiver does.
+func buildChunks(channel archive.Channel, segments []takenSegment) (chunks []*chunk) {
+	for _, segment := range segments {
+		segment.keepRecordedRungs(channel.Settings.SelectRecordedRungs)
+		segment.Usage = measureUsage(segment.Records, Audience{ViewerCount: segment.Records[0].ViewerCount})
+		if count := len(chunks); count == 0 || chunks[count-1].isComplete() || !chunks[count-1].isContinuedBy(segment) {
+			chunks = append(chunks, &chunk{segment.id.BroadcastID, archive.Batch{Channel: channel}})
+		}
+		open := chunks[len(chunks)-1]
+		open.Segments = append(open.Segments, segment.SourceSegment)
+	}
+	return chunks
 }

@@ -3,7 +3,6 @@ package archiver
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -18,10 +17,10 @@ import (
 
 	"vaselka/internal/archive"
 	"vaselka/internal/archive/objectstore"
-	"vaselka/internal/delivery/fanout"
-	"vaselka/internal/media/codec"
+	"vaselka/internal/media"
+	"vaselka/internal/partlog"
+	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/wait"
-	"vaselka/internal/transport/wire"
 )
 
 const (
@@ -29,25 +28,29 @@ const (
 	markerKey = "has-archivers"
 	// maxOriginWriteCount bounds the writes that compete with those of the log.
 	maxOriginWriteCount = 2
+	// reportTimeout is the time without any report after which no archiver counts as connected.
+	reportTimeout = 3 * reportInterval
 )
 
 // OriginSpoolConfig holds the dependencies of an OriginSpool. No function blocks.
 type OriginSpoolConfig struct {
-	// Files and MeasureLimit are as Config.Spool and Config.MeasureSpoolLimit.
-	Files        objectstore.Store
-	MeasureLimit func(spooledSize int64) int64
-	// Source, ListChannels and Watch belong to the origin's fanout.Node.
-	Source       fanout.Source
-	ListChannels func() []fanout.ChannelStatus
-	Watch        func(channelName string, onChange func(fanout.View)) (cancel func())
-	FindChannel  func(channelName string) archive.Channel
-	GetAudience  func(channelName string) Audience
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// Files, MeasureLimit and MeasureFreeSize are as Config.Spool, Config.MeasureSpoolLimit and Config.MeasureFreeSize.
+	Files           objectstore.Store
+	MeasureLimit    func(spooledSize int64) int64
+	MeasureFreeSize func() int64
+	// Sink receives all that the OriginSpool does as a replication.Sink.
+	Sink replication.Sink
+	// RequestPayload is that of fanout.Source.
+	RequestPayload func(channelName string, header *media.Header)
+	FindChannel    func(channelName string) archive.Channel
+	IsDraining     func() bool
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
-// OriginSpool runs at an origin. It records the segments of that origin's channels which no archiver reports in time, and
-// keeps them until an archiver has collected them. It reads only committed records, so no commit waits for it. See journal/origin-spool.md.
+// OriginSpool runs at an origin, between the log and the fan-out tree. It keeps each committed record until an archiver has reported a
+// durable copy, whether or not the origin still writes the channel: first in memory, and after spoolDelay in a spool from which
+// an archiver collects it. No commit waits for it. See journal/origin-spool.md.
 type OriginSpool struct {
 	OriginSpoolConfig
 	spool               spool
@@ -56,17 +59,22 @@ type OriginSpool struct {
 	droppedSegmentCount prometheus.Counter
 	warnings            rate.Sometimes
 
-	mutex sync.Mutex
-	// queues has the chunks of each channel ID, sorted by sequence number.
-	queues   map[uint64][]*spoolEntry
-	channels map[string]*writtenChannel
+	// mutex guards the other fields, and their elements.
+	mutex  sync.Mutex
+	queues map[uint64]*chunkQueue
+	// channels has an element for each channel ID of a name. Only the last can have a writer.
+	channels   map[string][]*writtenChannel
+	reportedAt time.Time
 }
 
 // NewOriginSpool loads the chunks of an earlier process.
-func NewOriginSpool(ctx context.Context, config OriginSpoolConfig) (*OriginSpool, error) {
+func NewOriginSpool(ctx context.Context, config OriginSpoolConfig) *OriginSpool {
 	s := &OriginSpool{
-		OriginSpoolConfig: config, spool: spool{files: config.Files}, writeSlots: semaphore.NewWeighted(maxOriginWriteCount),
-		warnings: rate.Sometimes{Interval: time.Minute}, queues: map[uint64][]*spoolEntry{}, channels: map[string]*writtenChannel{},
+		OriginSpoolConfig: config, writeSlots: semaphore.NewWeighted(maxOriginWriteCount), warnings: rate.Sometimes{Interval: time.Minute},
+		queues: map[uint64]*chunkQueue{}, channels: map[string][]*writtenChannel{},
+	}
+	s.spool = spool{
+		files: config.Files, measureLimit: config.MeasureLimit, measureFreeSize: config.MeasureFreeSize, onCorruption: s.reportCorruption, logger: config.Logger,
 	}
 	factory := promauto.With(config.Registerer)
 	s.droppedSegmentCount = factory.NewCounter(prometheus.CounterOpts{
@@ -74,17 +82,12 @@ func NewOriginSpool(ctx context.Context, config OriginSpoolConfig) (*OriginSpool
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vaselka_origin_spool_bytes", Help: "Bytes that this origin keeps for the archivers."},
 		func() float64 { return float64(s.spool.getSize()) })
-	entries, err := s.spool.loadEntries(ctx, s.reportCorruption)
-	if err != nil {
-		return nil, fmt.Errorf("load the spool: %w", err)
-	}
-	for _, entry := range entries {
+	for _, entry := range s.spool.loadEntries(ctx) {
 		s.enqueueChunk(entry)
 	}
-	s.spool.limit = config.MeasureLimit(s.spool.getSize())
-	_, _, err = config.Files.Get(ctx, markerKey)
-	s.hasArchivers.Store(err == nil)
-	return s, nil
+	_, _, err := config.Files.Get(ctx, markerKey)
+	s.hasArchivers.Store(!errors.Is(err, archive.ErrNotFound))
+	return s
 }
 
 func (s *OriginSpool) reportCorruption(err error) {
@@ -96,141 +99,153 @@ func (s *OriginSpool) warn(message string, attributes ...any) {
 	s.warnings.Do(func() { s.Logger.Warn(message, attributes...) })
 }
 
+// StartChannel must precede the first record of each writer.
+func (s *OriginSpool) StartChannel(writer partlog.WriterInfo) {
+	channel := s.FindChannel(writer.Channel)
+	if channel.ID != writer.ChannelID {
+		channel = archive.Channel{ID: writer.ChannelID, Name: writer.Channel}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	written := s.findNewestChannel(writer.Channel)
+	if written == nil || written.channel.ID != writer.ChannelID {
+		written = &writtenChannel{name: writer.Channel, channel: channel}
+		s.channels[writer.Channel] = append(s.channels[writer.Channel], written)
+	}
+	written.firstSequence, written.isWithdrawn = writer.ChannelFirstSequence, false
+}
+
+// findNewestChannel requires the mutex.
+func (s *OriginSpool) findNewestChannel(name string) *writtenChannel {
+	if channels := s.channels[name]; len(channels) > 0 {
+		return channels[len(channels)-1]
+	}
+	return nil
+}
+
+// Publish implements replication.Sink.
+func (s *OriginSpool) Publish(channelName string, record *media.Record) {
+	s.Sink.Publish(channelName, record)
+	s.holdRecords(channelName, record)
+}
+
+// Backfill implements replication.Sink.
+func (s *OriginSpool) Backfill(channelName string, records []*media.Record) {
+	s.Sink.Backfill(channelName, records)
+	s.holdRecords(channelName, records...)
+}
+
+// Withdraw implements replication.Sink.
+func (s *OriginSpool) Withdraw(channelName string) {
+	s.Sink.Withdraw(channelName)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if written := s.findNewestChannel(channelName); written != nil {
+		written.isWithdrawn = true
+	}
+}
+
+func (s *OriginSpool) holdRecords(channelName string, records ...*media.Record) {
+	if !s.hasArchivers.Load() {
+		return
+	}
+	now := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if written := s.findNewestChannel(channelName); written != nil {
+		for _, record := range records {
+			written.addRecord(record, now)
+		}
+	}
+}
+
 // Run returns when ctx has ended.
 func (s *OriginSpool) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for wait.Sleep(ctx, reportInterval) {
-		if !s.hasArchivers.Load() {
-			continue
-		}
-		// Only this goroutine replaces the map, and none modifies it.
-		channels := make(map[string]*writtenChannel, len(s.channels))
-		for _, status := range s.ListChannels() {
-			if window := status.View.Window; len(window) > 0 {
-				channel := s.channels[status.Name]
-				if channel == nil {
-					channel = &writtenChannel{OriginSpool: s, name: status.Name}
-				}
-				channels[status.Name] = channel
-				channel.checkWindow(ctx, &tasks, window)
-			}
-		}
-		for name, channel := range s.channels {
-			if channels[name] == nil {
-				channel.stopRecorder()
-			}
-		}
-		s.mutex.Lock()
-		s.channels = channels
-		s.mutex.Unlock()
+	tasks.Go(func() { s.spool.retryUnreadableFiles(ctx, s.enqueueChunk) })
+	for wait.Sleep(ctx, pollInterval) {
+		s.spoolDueSegments(ctx, &tasks, false)
 	}
 }
 
-func (s *OriginSpool) storeChunk(ctx context.Context, channelName string, flushed *chunk) (hasMedia bool) {
-	ctx = context.WithoutCancel(ctx) // A recorder flushes its last chunk when it stops.
+// Drain returns when archivers have all that this origin no longer writes, when none is connected, or when ctx ends.
+func (s *OriginSpool) Drain(ctx context.Context) {
+	waitUntil(ctx, func() bool { return !s.awaitsArchivers() })
+}
+
+func (s *OriginSpool) awaitsArchivers() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isPending := len(s.queues) > 0
+	for _, channels := range s.channels {
+		isPending = isPending || channels[0].isWithdrawn
+	}
+	return isPending && time.Since(s.reportedAt) < reportTimeout
+}
+
+// Flush spools all that is still in memory. Call it when the last writer has stopped.
+func (s *OriginSpool) Flush(ctx context.Context) {
+	var tasks sync.WaitGroup
+	s.spoolDueSegments(ctx, &tasks, true)
+	tasks.Wait()
+}
+
+func (s *OriginSpool) spoolDueSegments(ctx context.Context, tasks *sync.WaitGroup, isUrgent bool) {
+	s.mutex.Lock()
+	channels := slices.Concat(slices.Collect(maps.Values(s.channels))...)
+	s.mutex.Unlock()
+	for _, written := range channels {
+		channel, taken, awaited := s.takeDueSegments(written, isUrgent)
+		for _, header := range awaited {
+			s.RequestPayload(channel.Name, header)
+		}
+		if len(taken) > 0 {
+			tasks.Go(func() {
+				for _, built := range buildChunks(channel, taken) {
+					s.storeChunk(context.WithoutCancel(ctx), built)
+				}
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				written.isStoring = false
+			})
+		}
+	}
+}
+
+// takeDueSegments also forgets a withdrawn channel that has nothing left.
+func (s *OriginSpool) takeDueSegments(written *writtenChannel, isUrgent bool) (channel archive.Channel, taken []takenSegment, awaited []*media.Header) {
+	current, now := s.FindChannel(written.name), time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current.ID == written.channel.ID {
+		written.channel = current
+	}
+	if written.releaseSegments(now); written.isStoring && !isUrgent {
+		return written.channel, nil, nil
+	}
+	if written.isWithdrawn && len(written.segments) == 0 {
+		s.channels[written.name] = slices.DeleteFunc(s.channels[written.name], func(other *writtenChannel) bool { return other == written })
+		if len(s.channels[written.name]) == 0 {
+			delete(s.channels, written.name)
+		}
+	}
+	taken, awaited = written.takeDueSegments(now, isUrgent)
+	written.isStoring = len(taken) > 0
+	return written.channel, taken, awaited
+}
+
+func (s *OriginSpool) storeChunk(ctx context.Context, built *chunk) {
 	_ = s.writeSlots.Acquire(ctx, 1) // It fails only if ctx ends.
 	defer s.writeSlots.Release(1)
-	entry, err := s.spool.writeChunkOrHeaders(ctx, flushed)
+	entry, err := s.spool.writeChunkOrHeaders(ctx, built)
 	if err != nil {
-		s.droppedSegmentCount.Add(float64(len(flushed.Segments)))
-		s.warn("segments that no archiver has reported were not spooled", "channel", channelName, "error", err)
+		s.warn("segments that no archiver has reported were not spooled", "channel", built.Channel.Name, "error", err)
+	}
+	if err != nil || built.Segments[0].IsMediaLost {
+		s.droppedSegmentCount.Add(float64(len(built.Segments)))
 	}
 	if entry != nil {
 		s.enqueueChunk(entry)
 	}
-	return err == nil
-}
-
-func (s *OriginSpool) enqueueChunk(entry *spoolEntry) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.queues[entry.id.ChannelID] = insertEntry(s.queues[entry.id.ChannelID], entry)
-}
-
-// RegisterServices adds the service that archivers call.
-func (s *OriginSpool) RegisterServices(server *wire.Server) {
-	server.Handle(serviceName, serviceOptions, func(conn *wire.Conn) {
-		ctx := context.Background()
-		if !s.hasArchivers.Swap(true) {
-			if err := s.Files.Put(ctx, markerKey); err != nil {
-				s.warn("after a restart, this origin spools nothing until an archiver has connected", "error", err)
-			}
-		}
-		var fetched *spoolEntry
-		_ = conn.ReceiveAll(func(received wire.Message) (err error) { // The archiver connects again.
-			var request, answer spoolMessage
-			var file []byte
-			if _, err := codec.Unmarshal(received.Body, request.visitFields); err != nil {
-				return err
-			}
-			switch received.Type {
-			case typeReport:
-				answer.channelIDs = s.applyReport(request.channels)
-			case typeFetch:
-				if fetched, file = s.readOldestChunk(ctx, request.channelID); fetched != nil {
-					answer.key = fetched.key
-				}
-			case typeRemove:
-				if fetched != nil && fetched.key == request.key {
-					s.removeChunk(ctx, fetched)
-				}
-			}
-			return conn.Send(received.Type, codec.Marshal(nil, answer.visitFields), file)
-		})
-	})
-}
-
-// applyReport returns the IDs of the channels that have chunks.
-func (s *OriginSpool) applyReport(reports []channelCoverage) []uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, report := range reports {
-		if channel := s.channels[report.name]; channel != nil {
-			channel.addReport(report.coverage)
-		}
-	}
-	return slices.Collect(maps.Keys(s.queues))
-}
-
-// readOldestChunk returns nil if the channel has no chunk, or if its file cannot be read.
-func (s *OriginSpool) readOldestChunk(ctx context.Context, channelID uint64) (entry *spoolEntry, file []byte) {
-	s.mutex.Lock()
-	if queue := s.queues[channelID]; len(queue) > 0 {
-		entry = queue[0]
-	}
-	s.mutex.Unlock()
-	if entry == nil {
-		return nil, nil
-	}
-	file = make([]byte, entry.size)
-	err := s.spool.readStart(ctx, entry.key, file)
-	if err == nil {
-		return entry, file
-	}
-	if !errors.Is(err, codec.ErrMalformed) && !errors.Is(err, archive.ErrNotFound) {
-		s.warn("a file of the spool was not read", "error", err)
-	} else if s.removeChunk(ctx, entry) {
-		s.reportCorruption(err)
-	}
-	return nil, nil
-}
-
-// removeChunk returns false if another connection has removed the chunk.
-func (s *OriginSpool) removeChunk(ctx context.Context, entry *spoolEntry) (wasQueued bool) {
-	s.mutex.Lock()
-	queue := s.queues[entry.id.ChannelID]
-	index := slices.Index(queue, entry)
-	if index >= 0 && len(queue) == 1 {
-		delete(s.queues, entry.id.ChannelID)
-	} else if index >= 0 {
-		s.queues[entry.id.ChannelID] = slices.Delete(queue, index, index+1)
-	}
-	s.mutex.Unlock()
-	if index >= 0 {
-		if err := s.spool.removeChunk(ctx, entry); err != nil {
-			s.warn("a file of the spool was not deleted", "error", err)
-		}
-	}
-	return index >= 0
 }

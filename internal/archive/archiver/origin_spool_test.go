@@ -12,56 +12,71 @@ import (
 
 	"vaselka/internal/archive"
 	"vaselka/internal/archive/archivetest"
+	"vaselka/internal/archive/objectstore"
 	"vaselka/internal/cluster/pki/pkitest"
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 	"vaselka/internal/transport/memnet"
 	"vaselka/internal/transport/wire"
 )
 
-// testOrigin is the writer of a testCluster's channel. It implements fanout.Source.
+// testOrigin is a writer of a testCluster's channel.
 type testOrigin struct {
 	*testCluster
+	name  string
 	files archivetest.MemoryStore
 	spool *OriginSpool
 	stop  context.CancelFunc
 	// address is nil while the origin is stopped.
 	address       atomic.Pointer[string]
-	view          atomic.Pointer[fanout.View]
-	firstSequence atomic.Uint64
+	firstSequence uint64
+	isDraining    atomic.Bool
 }
+
+type discardingSink struct{}
+
+func (discardingSink) Publish(string, *media.Record)    {}
+func (discardingSink) Backfill(string, []*media.Record) {}
+func (discardingSink) Withdraw(string)                  {}
 
 func runClusterWithOrigin(t *testing.T, test func(c *testCluster, origin *testOrigin)) {
+	runClusterWithOrigins(t, []string{originName}, func(c *testCluster, origins []*testOrigin) { test(c, origins[0]) })
+}
+
+func runClusterWithOrigins(t *testing.T, names []string, test func(c *testCluster, origins []*testOrigin)) {
 	runCluster(t, 2, func(c *testCluster) {
-		origin := &testOrigin{testCluster: c, files: archivetest.NewMemoryStore(), stop: func() {}}
-		c.dialer = memnet.NewDialer(pkitest.NewNodeConfig(c.t))
-		c.listOrigins = func() []topology.Node {
-			if address := origin.address.Load(); address != nil {
-				return []topology.Node{{Name: originName, PeerAddress: *address}}
-			}
-			return nil
+		var origins []*testOrigin
+		for _, name := range names {
+			origins = append(origins, &testOrigin{testCluster: c, name: name, files: archivetest.NewMemoryStore(), stop: func() {}})
+			defer origins[len(origins)-1].kill()
 		}
-		defer origin.kill()
-		test(c, origin)
+		c.dialer = memnet.NewDialer(pkitest.NewNodeConfig(c.t))
+		c.listOrigins = func() (nodes []topology.Node) {
+			for _, origin := range origins {
+				if address := origin.address.Load(); address != nil {
+					nodes = append(nodes, topology.Node{Name: origin.name, PeerAddress: *address})
+				}
+			}
+			return nodes
+		}
+		test(c, origins)
 	})
 }
 
+// start makes the origin the writer.
 func (o *testOrigin) start(limit int64) {
+	o.startProcess(o.files, limit)
+	o.startWriter()
+}
+
+func (o *testOrigin) startProcess(files objectstore.Store, limit int64) {
 	ctx, stop := context.WithCancel(o.t.Context())
-	spool, err := NewOriginSpool(ctx, OriginSpoolConfig{
-		Files: o.files, MeasureLimit: func(int64) int64 { return limit }, Source: o, ListChannels: o.listChannels,
-		Watch: func(name string, onChange func(fanout.View)) func() {
-			return o.watchChannel(name, func(view fanout.View) {
-				o.view.Store(&view)
-				onChange(fanout.View{Window: view.Window})
-			})
-		},
-		FindChannel: func(string) archive.Channel { return o.getChannel() },
-		GetAudience: func(string) Audience { return Audience{ViewerCount: testViewerCount} }, Logger: slog.New(slog.DiscardHandler),
+	spool := NewOriginSpool(ctx, OriginSpoolConfig{
+		Files: files, MeasureLimit: func(int64) int64 { return limit }, MeasureFreeSize: func() int64 { return 0 }, Sink: discardingSink{},
+		RequestPayload: func(string, *media.Header) {}, FindChannel: func(string) archive.Channel { return o.getChannel() },
+		IsDraining: o.isDraining.Load, Logger: slog.New(slog.DiscardHandler),
 	})
-	require.NoError(o.t, err)
 	server, listener := wire.NewServer(o.dialer.TLSConfig, spool.Logger), memnet.Listen(o.t)
 	spool.RegisterServices(server)
 	o.spool, o.stop = spool, stop
@@ -70,19 +85,25 @@ func (o *testOrigin) start(limit int64) {
 	o.tasks.Go(func() { spool.Run(ctx) })
 }
 
+// startWriter loads the window as the log does: first the headers, and then the payloads.
+func (o *testOrigin) startWriter() {
+	spool, window := o.spool, o.listChannels()[0].View.Window
+	spool.StartChannel(partlog.WriterInfo{Channel: channelName, ChannelID: testID.ChannelID, ChannelFirstSequence: o.firstSequence})
+	for _, record := range window {
+		spool.Backfill(channelName, []*media.Record{{Header: record.Header}})
+	}
+	spool.Backfill(channelName, window)
+	o.onPublish = func(record *media.Record) { spool.Publish(channelName, record) }
+}
+
+func (o *testOrigin) stopWriter() {
+	o.onPublish = nil
+	o.spool.Withdraw(channelName)
+}
+
 func (o *testOrigin) kill() {
 	o.stop()
 	o.address.Store(nil)
-}
-
-func (o *testOrigin) Confirm(names []string, reply func(string, partlog.Confirmation)) {
-	reply(names[0], partlog.Confirmation{ChannelID: testID.ChannelID, ChannelFirstSequence: o.firstSequence.Load()})
-}
-
-func (*testOrigin) ObserveViewerCounts([]string, []int) {}
-
-func (o *testOrigin) RequestPayload(_ string, header *media.Header) {
-	o.view.Load().FetchPayload(media.AllRungs, header.Position)
 }
 
 func (o *testOrigin) countChunks() int {
@@ -212,10 +233,10 @@ func TestOriginSpoolOmitsTheRecordsOfADeletedChannel(t *testing.T) {
 	runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
 		const firstSequence = 104
 		require.NoError(t, origin.files.Put(t.Context(), markerKey))
-		origin.firstSequence.Store(firstSequence)
+		origin.firstSequence = firstSequence
 		origin.start(1 << 30)
 		c.broadcastFor(20 * time.Second)
-		entry, _ := origin.spool.readOldestChunk(t.Context(), testID.ChannelID)
+		entry, _ := origin.spool.readOldestChunk(t.Context(), nil, testID.ChannelID)
 		require.EqualValues(t, firstSequence, entry.segments[0].Sequence)
 	})
 }

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"vaselka/internal/archive"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
@@ -20,30 +18,18 @@ const (
 	pollInterval = 500 * time.Millisecond
 )
 
-// errBroadcastGone ends a recorder whose unfinished segment will get no further part.
-var errBroadcastGone = errors.New("the channel has no writer")
+var (
+	// errBroadcastGone ends a recorder whose unfinished segment will get no further part.
+	errBroadcastGone = errors.New("the channel has no writer")
+	// errUnassigned ends a recorder whose channel is left to other archivers.
+	errUnassigned = errors.New("the channel is not assigned to this node")
+)
 
-// destination takes the chunks of a recorder.
-type destination interface {
-	// selectStoredSegments returns those of segments that need not be recorded. It may modify the slice.
-	selectStoredSegments(ctx context.Context, segments []takenSegment) []takenSegment
-	// storeChunk reports whether it has stored the media too.
-	storeChunk(ctx context.Context, flushed *chunk) (hasMedia bool)
-}
-
-// recorderConfig has the functions of Config that a recorder needs.
-type recorderConfig struct {
-	FindChannel         func(channelName string) archive.Channel
-	GetAudience         func(channelName string) Audience
-	droppedSegmentCount prometheus.Counter
-}
-
-// recorder moves the segments of one channel name from the fan-out tree to a destination.
+// recorder moves the segments of one channel name from the fan-out tree to the archive or the spool.
 type recorder struct {
-	recorderConfig
-	name        string
-	destination destination
-	wake        chan struct{}
+	*Archiver
+	name string
+	wake chan struct{}
 
 	// mutex guards view and assembler, which the tree's callback uses, and stored.
 	mutex     sync.Mutex
@@ -60,8 +46,8 @@ type recorder struct {
 	selectedRungs *[2]media.RungSet
 }
 
-func newRecorder(name string, destination destination, config recorderConfig) *recorder {
-	return &recorder{recorderConfig: config, name: name, destination: destination, wake: make(chan struct{}, 1), assembler: newAssembler()}
+func newRecorder(name string, archiver *Archiver) *recorder {
+	return &recorder{Archiver: archiver, name: name, wake: make(chan struct{}, 1), assembler: newAssembler()}
 }
 
 func (r *recorder) getCoverage() coverage {
@@ -82,11 +68,32 @@ func (r *recorder) run(ctx context.Context, stopWatching func()) {
 		}
 		r.takeSegments(ctx)
 	}
-	if stopWatching(); errors.Is(context.Cause(ctx), errBroadcastGone) {
+	cause := context.Cause(ctx)
+	isLastPart := errors.Is(cause, errBroadcastGone) || errors.Is(cause, errUnassigned) && !r.waitForRecord()
+	if stopWatching(); isLastPart {
 		r.handleView(fanout.View{})
-		r.takeSegments(ctx)
+	}
+	if r.ctx.Err() == nil {
+		r.takeSegments(r.ctx)
 	}
 	r.flushChunk(ctx)
+}
+
+// waitForRecord reports whether a record arrives within stallTimeout. If none does, no other node may have the unfinished segment.
+func (r *recorder) waitForRecord() bool {
+	getEnd := func() media.Position {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if last := r.view.Window.Last(); last != nil {
+			return last.Position
+		}
+		return media.Position{}
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, stallTimeout)
+	defer cancel()
+	end := getEnd()
+	waitUntil(ctx, func() bool { return end.IsBefore(getEnd()) })
+	return end.IsBefore(getEnd())
 }
 
 func (r *recorder) handleView(view fanout.View) {
@@ -148,9 +155,13 @@ func (r *recorder) takeSegments(ctx context.Context) {
 			r.flushChunk(ctx)
 		}
 		if segment.IsMediaLost {
-			r.droppedSegmentCount.Inc()
+			r.metrics.droppedSegmentCount.Inc()
 		}
-		segment.Usage = measureUsage(segment.Records, r.GetAudience(r.name))
+		audience := r.GetAudience(r.name)
+		if first := segment.Records[0]; segment.isLate && first.HasViewerCount {
+			audience = Audience{ViewerCount: first.ViewerCount}
+		}
+		segment.Usage = measureUsage(segment.Records, audience)
 		r.open.Channel, r.open.broadcastID = r.findChannel(segment.id.ChannelID), segment.id.BroadcastID
 		r.flushTime = now.Add(time.Duration(segment.Records[0].TargetDuration)*time.Second + stallTimeout)
 		if r.open.Segments = append(r.open.Segments, segment.SourceSegment); r.open.isComplete() {
@@ -168,7 +179,7 @@ func (r *recorder) skipStoredSegments(ctx context.Context) bool {
 	segments := r.assembler.listPending()
 	r.mutex.Unlock()
 	r.hasResumed = len(segments) > 0
-	segments = r.destination.selectStoredSegments(ctx, segments)
+	segments = r.selectStoredSegments(ctx, segments)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, segment := range segments {
@@ -180,7 +191,7 @@ func (r *recorder) skipStoredSegments(ctx context.Context) bool {
 
 func (r *recorder) flushChunk(ctx context.Context) {
 	flushed := r.open
-	if r.open = (chunk{}); len(flushed.Segments) == 0 || !r.destination.storeChunk(ctx, &flushed) {
+	if r.open = (chunk{}); len(flushed.Segments) == 0 || !r.storeChunk(ctx, &flushed) {
 		return
 	}
 	r.mutex.Lock()

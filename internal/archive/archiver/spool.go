@@ -6,42 +6,66 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"vaselka/internal/archive"
 	"vaselka/internal/archive/objectstore"
 	"vaselka/internal/media/codec"
+	"vaselka/internal/transport/wait"
 )
 
 const (
 	spoolPrefix = "spool/"
 	// minHeaderReserve is the least space beyond the limit for chunks without media. They take about 7 kB/s per channel.
 	minHeaderReserve = 16 << 20
+	// readRetryInterval is the time between two attempts to read a file whose disk has reported an error.
+	readRetryInterval = 30 * time.Second
 )
 
 var errSpoolFull = errors.New("the spool is full")
 
 // spool keeps chunks on the local disk until the archive has them.
 type spool struct {
-	files objectstore.Store
-	limit int64
-	// mediaSize counts the chunks that have media, which limit bounds, and headerSize the others.
+	files           objectstore.Store
+	measureLimit    func(spooledSize int64) int64
+	measureFreeSize func() int64
+	onCorruption    func(error)
+	logger          *slog.Logger
+	// mediaSize counts the chunks that have media, which getLimit bounds, and headerSize the others.
 	mediaSize, headerSize atomic.Int64
+
+	mutex sync.Mutex
+	// unreadableKeys name the files that have no entry, because their disk has reported an error.
+	unreadableKeys []string
 }
 
 func (s *spool) getSize() int64 { return s.mediaSize.Load() + s.headerSize.Load() }
 
-// addSize changes the counter of the entry's kind by sign times its size, and reports whether that counter is within its limit.
-func (s *spool) addSize(entry *spoolEntry, sign int64) (fits bool) {
+// getLimit follows the disk's free space.
+func (s *spool) getLimit() int64 { return s.measureLimit(s.getSize()) }
+
+// addSize changes the counter of the entry's kind by sign times its size, and returns that counter.
+func (s *spool) addSize(entry *spoolEntry, sign int64) int64 {
 	if entry.hasMedia {
-		return s.mediaSize.Add(sign*int64(entry.size)) <= s.limit
+		return s.mediaSize.Add(sign * int64(entry.size))
 	}
-	return s.headerSize.Add(sign*int64(entry.size)) <= max(s.limit/16, minHeaderReserve)
+	return s.headerSize.Add(sign * int64(entry.size))
+}
+
+// reserveSize adds the entry's size, and reports whether its counter is within its limit.
+func (s *spool) reserveSize(entry *spoolEntry) (fits bool) {
+	if entry.hasMedia {
+		limit := s.getLimit()
+		return s.addSize(entry, 1) <= limit
+	}
+	return s.addSize(entry, 1) <= max((s.measureFreeSize()+s.headerSize.Load())/4, minHeaderReserve)
 }
 
 // spoolEntry describes a chunk's file, or a chunk that has none yet.
@@ -69,7 +93,10 @@ func newSpoolEntry(key string, headerSize, size int, described *chunk) *spoolEnt
 func (s *spool) writeChunk(ctx context.Context, written *chunk) (*spoolEntry, error) {
 	content, size := written.encode()
 	entry, err := newSpoolEntry(fmt.Sprintf("%s%016x", spoolPrefix, rand.Uint64()), size-written.measurePayloads(), size, written), errSpoolFull
-	if s.addSize(entry, 1) {
+	if !entry.hasMedia { // The cues and the usage are small, and must outlast a full disk.
+		ctx = objectstore.WithReserve(ctx)
+	}
+	if s.reserveSize(entry) {
 		err = s.files.Put(ctx, entry.key, content...)
 	}
 	if err != nil {
@@ -115,33 +142,75 @@ func (s *spool) readChunk(ctx context.Context, entry *spoolEntry, buffer []byte)
 	return decodeChunk(buffer)
 }
 
-func (s *spool) removeChunk(ctx context.Context, entry *spoolEntry) error {
+func (s *spool) removeChunk(ctx context.Context, entry *spoolEntry) {
 	s.addSize(entry, -1)
-	return s.files.Delete(ctx, entry.key)
+	s.deleteFile(ctx, entry.key)
 }
 
-// loadEntries returns the chunks of an earlier process, and deletes its unfinished and corrupt files.
-func (s *spool) loadEntries(ctx context.Context, onCorruption func(error)) (entries []*spoolEntry, err error) {
-	for file, err := range s.files.List(ctx, spoolPrefix, "") {
-		if err != nil {
-			return nil, err
-		}
-		if !strings.HasPrefix(path.Base(file.Key), objectstore.TemporaryPrefix) {
-			entry, err := s.loadEntry(ctx, file.Key)
-			if err == nil {
-				s.addSize(entry, 1)
-				entries = append(entries, entry)
-				continue
-			} else if !errors.Is(err, codec.ErrMalformed) {
-				return nil, err
-			}
-			onCorruption(err)
-		}
-		if err := s.files.Delete(ctx, file.Key); err != nil {
-			return nil, err
+func (s *spool) deleteFile(ctx context.Context, key string) {
+	if err := s.files.Delete(ctx, key); err != nil && ctx.Err() == nil {
+		s.logger.Warn("a file of the spool was not deleted", "error", err)
+	}
+}
+
+// rejectEntry takes an entry that is in no queue, and the error of its read.
+func (s *spool) rejectEntry(ctx context.Context, entry *spoolEntry, err error) {
+	s.addSize(entry, -1)
+	s.rejectFile(ctx, entry.key, err)
+}
+
+// rejectFile deletes a corrupt file. After any other error, the file stays for retryUnreadableFiles.
+func (s *spool) rejectFile(ctx context.Context, key string, err error) {
+	if errors.Is(err, codec.ErrMalformed) || errors.Is(err, archive.ErrNotFound) {
+		s.onCorruption(err)
+		s.deleteFile(ctx, key)
+	} else if ctx.Err() == nil {
+		s.logger.Error("a file of the spool is skipped until it can be read", "key", key, "error", err)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.unreadableKeys = append(s.unreadableKeys, key)
+	}
+}
+
+// retryUnreadableFiles passes each rejected file that has become readable to enqueue, until ctx ends.
+func (s *spool) retryUnreadableFiles(ctx context.Context, enqueue func(*spoolEntry)) {
+	for wait.Sleep(ctx, readRetryInterval) {
+		s.mutex.Lock()
+		keys := s.unreadableKeys
+		s.unreadableKeys = nil
+		s.mutex.Unlock()
+		for _, entry := range s.loadFiles(ctx, keys) {
+			enqueue(entry)
 		}
 	}
-	return entries, nil
+}
+
+// loadEntries returns the chunks of an earlier process, and deletes its unfinished and corrupt files. A damaged spool costs only
+// its own files, so no error keeps the node from starting.
+func (s *spool) loadEntries(ctx context.Context) []*spoolEntry {
+	var keys []string
+	for file, err := range s.files.List(ctx, spoolPrefix, "") {
+		if err != nil {
+			s.logger.Error("some files of the spool are skipped until the next start", "error", err)
+		} else if strings.HasPrefix(path.Base(file.Key), objectstore.TemporaryPrefix) {
+			s.deleteFile(ctx, file.Key)
+		} else {
+			keys = append(keys, file.Key)
+		}
+	}
+	return s.loadFiles(ctx, keys)
+}
+
+func (s *spool) loadFiles(ctx context.Context, keys []string) (entries []*spoolEntry) {
+	for _, key := range keys {
+		if entry, err := s.loadEntry(ctx, key); err != nil {
+			s.rejectFile(ctx, key, err)
+		} else {
+			s.addSize(entry, 1)
+			entries = append(entries, entry)
+		}
+	}
+	return entries
 }
 
 func (s *spool) loadEntry(ctx context.Context, key string) (*spoolEntry, error) {

@@ -47,9 +47,9 @@ func TestStoredSpoolFileOpensAndDamagedOnesAreRemoved(t *testing.T) {
 	for name, content := range map[string][]byte{"a": data, "b": data[:len(data)-1], "c": data[:100], "d": nil, "~e": data} {
 		require.NoError(t, files.Put(t.Context(), spoolPrefix+name, content))
 	}
-	loaded, corruptCount := &spool{files: files}, 0
-	entries, err := loaded.loadEntries(t.Context(), func(error) { corruptCount++ })
-	require.NoError(t, err)
+	corruptCount := 0
+	loaded := &spool{files: files, onCorruption: func(error) { corruptCount++ }}
+	entries := loaded.loadEntries(t.Context())
 	fileCount, _ := files.MeasureObjects("")
 	require.Equal(t, []int{2, 2, 2}, []int{len(entries), corruptCount, fileCount})
 

@@ -2,7 +2,6 @@ package archiver
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,7 +9,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"vaselka/internal/archive"
-	"vaselka/internal/media/codec"
+	"vaselka/internal/media"
 	"vaselka/internal/transport/wait"
 )
 
@@ -165,12 +164,16 @@ func (u *uploader) advance(ctx context.Context, entry *spoolEntry, hasEnd bool) 
 		return time.Time{}, nil
 	}
 	var delay time.Duration
+	offered := *needed
+	offered.PreviousEnd = u.findPreviousEnd(entry)
 	switch {
-	case u.recording.WouldMarkGap(*needed):
+	case u.recording.WouldMarkGap(offered):
 		if collectedAt := u.collectedAt.Load(); collectedAt != nil && collectedAt.After(u.progressAt) {
 			u.progressAt = *collectedAt
 		}
-		delay = gapDelay
+		if stopTime := u.stopTime.Load(); stopTime == nil || time.Now().Before(*stopTime) {
+			delay = gapDelay
+		}
 	case needed.Sequence < u.recording.GetEndSequence() || u.isPrimary(u.id.ChannelID):
 	case u.isSubstitute:
 		if dueTime = entry.createdAt.Add(yieldDelay); time.Now().Before(dueTime) {
@@ -188,6 +191,24 @@ func (u *uploader) advance(ctx context.Context, entry *spoolEntry, hasEnd bool) 
 		return dueTime, nil
 	}
 	return time.Time{}, u.readRecording(ctx)
+}
+
+// findPreviousEnd returns the PreviousEnd of a chunk that starts a timeline. The log may have proven it only for a later chunk.
+func (u *uploader) findPreviousEnd(entry *spoolEntry) media.TimelineEnd {
+	first := entry.segments[0]
+	if first.FirstIndex > 0 || first.Timeline == u.id.BroadcastID {
+		return media.TimelineEnd{}
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for _, queued := range u.queue {
+		for _, segment := range queued.segments {
+			if segment.Timeline == first.Timeline && segment.PreviousEnd.Timeline != 0 {
+				return segment.PreviousEnd
+			}
+		}
+	}
+	return media.TimelineEnd{}
 }
 
 func (u *uploader) findNeededSegment(ctx context.Context, entry *spoolEntry) (*archive.Descriptor, error) {
@@ -221,33 +242,31 @@ func (u *uploader) uploadChunk(ctx context.Context, entry *spoolEntry) error {
 		return err
 	}
 	defer u.uploadSlots.Release(1)
-	var err error
-	if entry.unspooled != nil {
-		err = u.appendChunk(ctx, entry, entry.unspooled)
-	} else {
-		err = u.uploadFile(ctx, entry)
+	if entry.unspooled == nil {
+		return u.uploadFile(ctx, entry)
 	}
+	err := u.appendChunk(ctx, entry, entry.unspooled)
 	if err == nil {
 		u.removeChunk(ctx, entry)
 	}
 	return err
 }
 
-// uploadFile also succeeds if the file is corrupt, since no retry would help.
+// uploadFile also succeeds if the file cannot be read, so that the later ones do not wait for it.
 func (u *uploader) uploadFile(ctx context.Context, entry *spoolEntry) error {
 	buffer, _ := u.buffers.Get().(*[]byte)
 	if buffer == nil || len(*buffer) < entry.size {
 		buffer = new(make([]byte, entry.size+entry.size/8))
 	}
 	read, err := u.spool.readChunk(ctx, entry, (*buffer)[:entry.size])
-	if errors.Is(err, codec.ErrMalformed) || errors.Is(err, archive.ErrNotFound) {
-		u.reportCorruption(err)
+	if err != nil {
+		u.dequeueChunk(entry)
+		u.spool.rejectEntry(ctx, entry, err)
 		return nil
-	} else if err == nil {
-		err = u.appendChunk(ctx, entry, read)
 	}
-	if err == nil { // An HTTP transport can still be reading the body of a failed request.
+	if err = u.appendChunk(ctx, entry, read); err == nil { // An HTTP transport can still be reading the body of a failed request.
 		u.buffers.Put(buffer)
+		u.removeChunk(ctx, entry)
 	}
 	return err
 }
@@ -261,8 +280,10 @@ func (u *uploader) appendChunk(ctx context.Context, entry *spoolEntry, read *chu
 		}
 		u.isStoreChecked.Store(true)
 	}
-	missingCount := u.recording.MissingSegmentCount
-	if u.recording, u.isSubstitute, err = u.recording.Append(ctx, read.Batch); err != nil {
+	missingCount, batch := u.recording.MissingSegmentCount, read.Batch
+	batch.Segments = slices.Clone(batch.Segments) // The recorder may be writing an unspooled chunk.
+	batch.Segments[0].PreviousEnd = u.findPreviousEnd(entry)
+	if u.recording, u.isSubstitute, err = u.recording.Append(ctx, batch); err != nil {
 		return err
 	}
 	if u.readAt = time.Now(); !u.isSubstitute {
@@ -283,8 +304,8 @@ func (u *uploader) appendChunk(ctx context.Context, entry *spoolEntry, read *chu
 func (u *uploader) removeChunk(ctx context.Context, entry *spoolEntry) {
 	if u.dequeueChunk(entry); entry.unspooled != nil {
 		close(entry.uploaded)
-	} else if err := u.spool.removeChunk(ctx, entry); err != nil {
-		u.warn("a file of the spool was not deleted", "error", err)
+	} else {
+		u.spool.removeChunk(ctx, entry)
 	}
 }
 

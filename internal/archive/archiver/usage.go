@@ -45,7 +45,7 @@ func NewAudienceMeter(listReports func() []*status.Report) func(channelName stri
 	}
 }
 
-// measureUsage charges a segment's duration for the present audience. A recording takes each segment from one archiver, once, so
+// measureUsage charges a segment's duration for an audience. A recording takes each segment from one archiver, once, so
 // nothing is counted twice.
 func measureUsage(records []*media.Record, audience Audience) (usage archive.Usage) {
 	for _, record := range records {

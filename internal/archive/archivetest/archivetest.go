@@ -29,7 +29,10 @@ func Write(t testing.TB, destination *archive.Archive, id archive.RecordingID, c
 	require.NoError(t, err)
 	whole := SplitIntoSegments(records)
 	if len(whole) > 0 && records[0].Index == 0 && recording.GetEndSequence() > 0 { // A new timeline directly follows the recording.
-		whole[0].PreviousSequence = recording.GetEndSequence() - 1
+		for last, err := range recording.Segments(t.Context(), recording.GetEndNumber()-1, recording.GetEndNumber()) {
+			require.NoError(t, err)
+			whole[0].PreviousSequence, whole[0].PreviousEnd = last.Sequence, media.TimelineEnd{Timeline: last.Timeline}
+		}
 	}
 	const maxObjectCount = 20
 	for segments := range slices.Chunk(whole, max(3, len(whole)/maxObjectCount)) {
@@ -55,7 +58,10 @@ func SplitIntoSegments(records []*media.Record) (segments []archive.SourceSegmen
 		}
 		segment := &segments[len(segments)-1]
 		if record.Part == 0 && index > 0 {
-			segment.PreviousSequence = records[index-1].Sequence
+			previous := records[index-1]
+			if segment.PreviousSequence = previous.Sequence; previous.Timeline != record.Timeline {
+				segment.PreviousEnd = media.TimelineEnd{Timeline: previous.Timeline, EndIndex: previous.Index + 1}
+			}
 		}
 		segment.Records = append(segment.Records, record)
 		segment.Usage.Duration += media.TicksToDuration(record.Duration)

@@ -39,10 +39,14 @@ func WithDurableRead(ctx context.Context) context.Context {
 	return context.WithValue(ctx, durableReadKey{}, true)
 }
 
-// WithReserve lets a Put use the space that a directory otherwise leaves free. It is for writes that free more than they take.
+// WithReserve lets a Put use the space that a directory otherwise leaves free. It is for writes that free more than they take,
+// and for a spool's headers.
 func WithReserve(ctx context.Context) context.Context {
 	return context.WithValue(ctx, reserveKey{}, true)
 }
+
+// MayUseReserve reports whether ctx is from WithReserve.
+func MayUseReserve(ctx context.Context) bool { return ctx.Value(reserveKey{}) != nil }
 
 func (d *directoryStore) getPath(key string) string { return filepath.Join(d.root, key) }
 
@@ -88,7 +92,7 @@ func (d *directoryStore) OpenRange(_ context.Context, key string, offset, size i
 func (d *directoryStore) Put(ctx context.Context, key string, slices ...[]byte) error {
 	path := d.getPath(key)
 	var usage syscall.Statfs_t
-	if size := measureSize(slices); size > maxUnreservedSize && ctx.Value(reserveKey{}) == nil && syscall.Statfs(d.root, &usage) == nil { // A write reports any other failure.
+	if size := measureSize(slices); size > maxUnreservedSize && !MayUseReserve(ctx) && syscall.Statfs(d.root, &usage) == nil { // A write reports any other failure.
 		blockSize := uint64(usage.Bsize)
 		if reservedSize := min(usage.Blocks*blockSize/10, maxReservedSize); usage.Bavail*blockSize < reservedSize+uint64(size) {
 			return fmt.Errorf("write %s: the last %d MiB are left to others: %w", path, reservedSize>>20, syscall.ENOSPC)

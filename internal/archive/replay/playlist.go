@@ -22,6 +22,8 @@ const (
 	maxDateError = 5 * time.Millisecond
 	// maxDiscontinuityStep bounds the tags between two segments. Only the numbers of a restored cluster differ by more.
 	maxDiscontinuityStep = 64
+	// minListedTicks is the duration that a playlist gives a spare, since players take a segment without any for a missing EXTINF.
+	minListedTicks = media.Timescale / 1000
 )
 
 // selectPlaylistRange returns the segments that a request's playlists list.
@@ -88,8 +90,16 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 			if err != nil {
 				return nil, nil, err
 			}
+			// In a playlist that grows, each number keeps its position, which is its media sequence number.
+			if listed.isFinal && segment.IsSpare() {
+				continue
+			}
 			if writer.previous == nil {
 				writer.appendHead(recording, segment, listed.isFinal)
+			} else if listed.isFinal && segment.FollowsOmission {
+				mark := *writer.previous
+				mark.Date, mark.Extents = mark.GetEndDate(), nil
+				writer.appendSegment(&mark)
 			}
 			writer.appendSegment(segment)
 		}
@@ -174,8 +184,9 @@ func (w *playlistWriter) appendSegment(segment *archive.Segment) {
 	if w.isInBand {
 		kind = inBandKind
 	}
-	w.text = append(appendMediaName(hls.AppendDurationTag(w.text, segment.Duration), kind, selected.rung, getSegmentName(segment)), '\n')
-	w.previous, w.impliedDate = segment, w.impliedDate.Add(media.TicksToDuration(segment.Duration))
+	ticks := max(segment.Duration, minListedTicks)
+	w.text = append(appendMediaName(hls.AppendDurationTag(w.text, ticks), kind, selected.rung, getSegmentName(segment)), '\n')
+	w.previous, w.impliedDate = segment, w.impliedDate.Add(media.TicksToDuration(ticks))
 	w.dates.addSegment(segment)
 }
 

@@ -68,6 +68,8 @@ type recordFacts struct {
 type timeline struct {
 	channelID uint64
 	committed []*recordFacts
+	// publishedCount is the index after the last record that a writer of the timeline has committed before the next one started.
+	publishedCount uint64
 	// isFenced reports that a writer has started because the timeline's region lease had expired.
 	isFenced bool
 	// sequenceBound is the next timeline's first sequence number, or 0 if there is none yet.

@@ -182,6 +182,7 @@ func (p *process) OnCommitted(writer *partlog.Writer, record *media.Record, _ ti
 	p.world.require(!p.writers[writer].channel.timelines[record.Timeline].isFenced, "one writer: %s committed after its region was fenced", p.identity.Name)
 	p.OnHistoryLoaded(writer, []*media.Record{record})
 	p.world.outcomes["committed record"]++
+	p.writers[writer].channel.checkPreviousEnd(record)
 	// Some payloads are evicted, and then requested by a child.
 	b := p.writers[writer]
 	if evicted := b.channel.findRecord(&record.Header).previous; record.Index%16 == 15 && record.Index > writer.FirstIndex() {

@@ -1,0 +1,126 @@
+package archiver
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"vaselka/internal/media/codec"
+	"vaselka/internal/transport/wire"
+)
+
+// collectorTimeout is the time without a collected chunk after which another archiver may take a channel's chunks.
+const collectorTimeout = 5 * reportInterval
+
+// chunkQueue has an origin's chunks of one channel ID. One archiver at a time takes them, since each of two would wait for the other's uploads.
+type chunkQueue struct {
+	// entries is sorted by sequence number, and is not empty.
+	entries []*spoolEntry
+	// collector is nil, or the connection that removed a chunk at progressAt. Without one, progressAt is the queue's first offer.
+	collector  *wire.Conn
+	progressAt time.Time
+}
+
+func (q *chunkQueue) isStalled() bool { return time.Since(q.progressAt) >= collectorTimeout }
+
+func (s *OriginSpool) enqueueChunk(entry *spoolEntry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue := s.queues[entry.id.ChannelID]
+	if queue == nil {
+		queue = new(chunkQueue)
+		s.queues[entry.id.ChannelID] = queue
+	}
+	queue.entries = insertEntry(queue.entries, entry)
+}
+
+// RegisterServices adds the service that archivers call.
+func (s *OriginSpool) RegisterServices(server *wire.Server) {
+	server.Handle(serviceName, serviceOptions, func(conn *wire.Conn) {
+		ctx := context.Background()
+		if !s.hasArchivers.Swap(true) {
+			if err := s.Files.Put(ctx, markerKey); err != nil {
+				s.warn("after a restart, this origin spools nothing until an archiver has connected", "error", err)
+			}
+		}
+		var fetched *spoolEntry
+		_ = conn.ReceiveAll(func(received wire.Message) (err error) { // The archiver connects again.
+			var request, answer spoolMessage
+			var file []byte
+			if _, err := codec.Unmarshal(received.Body, request.visitFields); err != nil {
+				return err
+			}
+			switch received.Type {
+			case typeReport:
+				answer = s.applyReport(conn, request.channels)
+			case typeFetch:
+				if fetched, file = s.readOldestChunk(ctx, conn, request.channelID); fetched != nil {
+					answer.key = fetched.key
+				}
+			case typeRemove:
+				if fetched != nil && fetched.key == request.key && s.dequeueChunk(conn, fetched) {
+					s.spool.removeChunk(ctx, fetched)
+				}
+			}
+			return conn.Send(received.Type, codec.Marshal(nil, answer.visitFields), file)
+		})
+	})
+}
+
+func (s *OriginSpool) applyReport(conn *wire.Conn, reports []channelCoverage) (answer spoolMessage) {
+	answer.isDraining = s.IsDraining()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reportedAt = time.Now()
+	for _, report := range reports {
+		for _, written := range s.channels[report.name] {
+			written.addReport(report.coverage)
+		}
+	}
+	for channelID, queue := range s.queues {
+		if queue.progressAt.IsZero() {
+			queue.progressAt = s.reportedAt
+		}
+		if answer.channelIDs = append(answer.channelIDs, channelID); queue.collector == conn || queue.isStalled() {
+			answer.offeredChannelIDs = append(answer.offeredChannelIDs, channelID)
+		}
+	}
+	answer.channelNames = slices.Collect(maps.Keys(s.channels))
+	return answer
+}
+
+// readOldestChunk returns nil if the channel has no readable chunk, or if another connection collects its chunks.
+func (s *OriginSpool) readOldestChunk(ctx context.Context, conn *wire.Conn, channelID uint64) (entry *spoolEntry, file []byte) {
+	s.mutex.Lock()
+	if queue := s.queues[channelID]; queue != nil && (queue.collector == nil || queue.collector == conn || queue.isStalled()) {
+		entry = queue.entries[0]
+	}
+	s.mutex.Unlock()
+	if entry == nil {
+		return nil, nil
+	}
+	file = make([]byte, entry.size)
+	if err := s.spool.readStart(ctx, entry.key, file); err != nil {
+		if s.dequeueChunk(conn, entry) {
+			s.spool.rejectEntry(ctx, entry, err)
+		}
+		return nil, nil
+	}
+	return entry, file
+}
+
+// dequeueChunk returns false if another connection has removed the chunk.
+func (s *OriginSpool) dequeueChunk(conn *wire.Conn, entry *spoolEntry) (wasQueued bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue := s.queues[entry.id.ChannelID]
+	if queue == nil || !slices.Contains(queue.entries, entry) {
+		return false
+	}
+	queue.collector, queue.progressAt = conn, time.Now()
+	if queue.entries = slices.DeleteFunc(queue.entries, func(other *spoolEntry) bool { return other == entry }); len(queue.entries) == 0 {
+		delete(s.queues, entry.id.ChannelID)
+	}
+	return true
+}
