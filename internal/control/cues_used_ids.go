@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/origin"
 )
@@ -15,7 +17,8 @@ const (
 	// cueIDCopyInterval is far below the 8 s in which a channel's rate limit lets its log state forget an ID.
 	cueIDCopyInterval = time.Second
 	// cueIDReclaimBatchSize is within etcd's limit on the operations of a transaction.
-	cueIDReclaimBatchSize = 100
+	cueIDReclaimBatchSize    = 100
+	maxCueIDTransactionCount = 16
 )
 
 // recordCueID creates a key of UsedCueIDs. The only error says that the change is pending.
@@ -52,13 +55,38 @@ func (a *API) copyRecentCueIDs(ctx context.Context) error {
 	if !a.UsedCueIDs.IsCurrent() {
 		return metadata.ErrUnavailable
 	}
+	var keys []string
 	for _, entry := range a.States.ListCached() {
-		state, ids := entry.Value, entry.Value.RecentCueIDs
-		for index := 0; index < len(ids) && state.IsOpen(); index++ {
-			if err := a.recordCueID(ctx, origin.FormatCueKey(entry.Key, state.BroadcastID(), ids[index])); err != nil {
+		for _, id := range entry.Value.RecentCueIDs {
+			if key := origin.FormatCueKey(entry.Key, entry.Value.BroadcastID(), id); entry.Value.IsOpen() && !a.UsedCueIDs.Cached(key).Exists() {
+				keys = append(keys, key)
+			}
+		}
+	}
+	// A pass must end before a state forgets an ID, however many channels there are and however long a commit takes.
+	var group errgroup.Group
+	group.SetLimit(maxCueIDTransactionCount)
+	for batch := range slices.Chunk(keys, cueIDReclaimBatchSize) {
+		group.Go(func() error { return a.createCueIDs(ctx, batch) })
+	}
+	return group.Wait()
+}
+
+// createCueIDs writes keys of UsedCueIDs in one transaction. If another node has created the first, it continues with the others that
+// the cache still lacks.
+func (a *API) createCueIDs(ctx context.Context, keys []string) error {
+	for len(keys) > 0 {
+		var others []metadata.Clause
+		for _, key := range keys[1:] {
+			write, err := a.UsedCueIDs.BuildPut(key, struct{}{})
+			if others = append(others, write); err != nil {
 				return err
 			}
 		}
+		if _, isSwapped, err := a.UsedCueIDs.CompareAndSwap(ctx, keys[0], 0, struct{}{}, others...); isSwapped || err != nil {
+			return err
+		}
+		keys = slices.DeleteFunc(keys[1:], func(key string) bool { return a.UsedCueIDs.Cached(key).Exists() })
 	}
 	return nil
 }
@@ -76,7 +104,7 @@ func (a *API) deleteEndedCueIDs(ctx context.Context) error {
 	return deleteEntries(ctx, a.UsedCueIDs, ended)
 }
 
-// deleteEntries deletes keys that are written only once, in few transactions.
+// deleteEntries deletes keys in few transactions. It skips those of one whose first entry has changed.
 func deleteEntries(ctx context.Context, table *metadata.Table[struct{}], entries []metadata.Entry[struct{}]) error {
 	for batch := range slices.Chunk(entries, cueIDReclaimBatchSize) {
 		var others []metadata.Clause
