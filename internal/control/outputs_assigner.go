@@ -169,7 +169,7 @@ func (a *outputAssigner) updateEntry(ctx context.Context, writes *errgroup.Group
 	writes.Go(func() error {
 		var clauses []metadata.Clause
 		if len(batch.Webhooks) > 0 {
-			// The key follows those of the log states that this node has seen, and of the entry's earlier changes.
+			// The key is unique, because only one swap replaces the entry's revision.
 			write, err := a.sender.batches.BuildPut(fmt.Sprintf("%s/r%019do", entry.Key, max(a.States.Revision(), entry.Revision)), batch)
 			if clauses = append(clauses, write); err != nil {
 				return err

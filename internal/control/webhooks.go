@@ -72,7 +72,7 @@ type WebhookSender struct {
 
 	mutex sync.Mutex
 	// queues holds the sorted keys of batches, for each channel whose deliverQueue runs.
-	queues     map[string][]string
+	queues     map[string][]queuedBatch
 	batchCount int
 }
 
@@ -93,7 +93,7 @@ func NewWebhookSender(config WebhookConfig) *WebhookSender {
 		senders:      metadata.NewTable[map[string]bool](config.Etcd, "webhook-settings"),
 		batches:      metadata.NewTable[storedBatch](config.Etcd, replication.OutboxTableName),
 		batchKeys:    metadata.NewTable[struct{}](config.Etcd, replication.OutboxTableName),
-		queues:       map[string][]string{},
+		queues:       map[string][]queuedBatch{},
 	}
 	sender.batchKeys.OmitsValues = true
 	if config.Channels != nil {
@@ -128,7 +128,7 @@ func (s *WebhookSender) Run(ctx context.Context) {
 		if history.applyChange(change.Current) {
 			return
 		}
-		if channelName, isNew := s.updateQueue(change.Current.Key, change.Current.Exists()); isNew && s.URL != "" {
+		if channelName, isNew := s.updateQueue(change.Current); isNew && s.URL != "" {
 			tasks.Go(func() { s.deliverQueue(ctx, channelName) })
 		}
 	})

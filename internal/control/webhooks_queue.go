@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/transport/wait"
 )
 
@@ -18,22 +20,35 @@ const (
 	standbyDelay = 2 * webhookTimeout
 )
 
+// queuedBatch has a key of the outbox, and the revision of its write, which is 0 after its deletion.
+type queuedBatch = metadata.Entry[struct{}]
+
+// compareBatches orders a channel's batches by their writes. Those of earlier releases and of their migration, whose names do not start
+// with "r", come first.
+func compareBatches(a, b queuedBatch) int {
+	if strings.Contains(a.Key, "/r") && strings.Contains(b.Key, "/r") {
+		return cmp.Compare(a.Revision, b.Revision)
+	}
+	return strings.Compare(a.Key, b.Key)
+}
+
 // updateQueue adds or removes the key of a batch, and reports whether its channel's queue is new.
-func (s *WebhookSender) updateQueue(key string, isQueued bool) (channelName string, isNew bool) {
+func (s *WebhookSender) updateQueue(batch queuedBatch) (channelName string, isNew bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	channelName, _, _ = strings.Cut(key, "/")
+	channelName, _, _ = strings.Cut(batch.Key, "/")
 	keys, hasQueue := s.queues[channelName]
-	switch index, isListed := slices.BinarySearch(keys, key); {
-	case isQueued && !isListed:
-		s.queues[channelName], s.batchCount = slices.Insert(keys, index, key), s.batchCount+1
-	case !isQueued && isListed:
+	if batch.Exists() {
+		if index, isListed := slices.BinarySearchFunc(keys, batch, compareBatches); !isListed {
+			s.queues[channelName], s.batchCount = slices.Insert(keys, index, batch), s.batchCount+1
+		}
+	} else if index := slices.IndexFunc(keys, func(queued queuedBatch) bool { return queued.Key == batch.Key }); index >= 0 {
 		s.queues[channelName], s.batchCount = slices.Delete(keys, index, index+1), s.batchCount-1
 		if s.URL == "" && len(keys) == 1 { // No deliverQueue will close it.
 			delete(s.queues, channelName)
 		}
 	}
-	return channelName, isQueued && !hasQueue
+	return channelName, batch.Exists() && !hasQueue
 }
 
 // peekOrCloseQueue returns the key of a channel's first batch, or deletes its empty queue and returns "".
@@ -41,7 +56,7 @@ func (s *WebhookSender) peekOrCloseQueue(channelName string) string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if keys := s.queues[channelName]; len(keys) > 0 {
-		return keys[0]
+		return keys[0].Key
 	}
 	delete(s.queues, channelName)
 	return ""
@@ -58,6 +73,7 @@ func (s *WebhookSender) deliverQueue(ctx context.Context, channelName string) {
 		isSending bool
 	)
 	delays := &backoff.ExponentialBackOff{InitialInterval: backoff.DefaultInitialInterval, MaxInterval: backoff.DefaultMaxInterval, Multiplier: 2}
+	_ = s.batchKeys.WaitUntilLoaded(ctx) // The keys are loaded in the order of their names. The loop checks ctx.
 	for first := s.peekOrCloseQueue(channelName); first != "" && ctx.Err() == nil; first = s.peekOrCloseQueue(channelName) {
 		now := time.Now()
 		if first != key {
@@ -97,6 +113,6 @@ func (s *WebhookSender) deliverBatch(ctx context.Context, key string, deliveredC
 			return false, err
 		}
 	}
-	s.updateQueue(key, false)
+	s.updateQueue(queuedBatch{Key: key})
 	return isFirst, nil
 }

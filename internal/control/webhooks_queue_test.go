@@ -168,15 +168,32 @@ func TestNoChannelWaitsForTheEventsOfAnother(t *testing.T) {
 	})
 }
 
+func TestEventsOfOutputsAndOfTheLogAreDeliveredInTheOrderOfTheirWrites(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newWebhookFixture(t, acceptEveryEvent)
+		sender := f.newSender(t, "control-1")
+		f.addEvent(t, "shop", media.EventStarted)
+		_, revision, err := f.States.ListAtRevision(t.Context(), 0)
+		require.NoError(t, err)
+		failure := storedBatch{Webhooks: []admin.Event{{ID: "failure", Type: admin.EventOutputFailed}}}
+		_, _, err = sender.batches.CompareAndSwap(t.Context(), fmt.Sprintf("shop/r%019do", revision), 0, failure)
+		require.NoError(t, err)
+		f.addEvent(t, "shop", media.EventEnded)
+		metadatatest.RunInBackground(t, sender.Run)
+		require.Equal(t, []string{media.EventStarted, admin.EventOutputFailed, media.EventEnded}, f.waitForEvents(t, 3))
+	})
+}
+
 func TestFullQueueRefusesOnlyItsOwnChannel(t *testing.T) {
 	sender := newSenderInMemory(WebhookConfig{})
 	for index := range maxChannelBatchCount {
 		require.NoError(t, sender.CheckBacklog("shop"))
-		sender.updateQueue(fmt.Sprintf("shop/%05d", index), true)
+		sender.updateQueue(queuedBatch{Key: fmt.Sprintf("shop/%05d", index), Revision: 1})
 	}
 	require.ErrorContains(t, sender.CheckBacklog("shop"), "has not accepted 10000 changes")
 	require.NoError(t, sender.CheckBacklog("other"))
-	sender.updateQueue("shop/00000", false)
+	sender.updateQueue(queuedBatch{Key: "shop/00000"})
 	require.NoError(t, sender.CheckBacklog("shop"))
 }
 

@@ -165,6 +165,12 @@ func (b Broadcast) applyChange(change broadcastChange) (Broadcast, []media.Event
 	}
 	leaveLive := func(endTime time.Time) {
 		if b.Phase == PhaseLive {
+			for _, cue := range b.Cues { // An end record has ended them all.
+				if cue.EndReason == "" && !cue.Tracking.HasExpired {
+					cue.Tracking = media.CueTracking{}
+					events = append(events, media.Event{Type: media.EventCueEnded, BroadcastID: b.ID, Time: endTime, Cue: cue})
+				}
+			}
 			events = append(events, media.Event{Type: media.EventEnded, BroadcastID: b.ID, Time: endTime})
 		}
 	}

@@ -225,3 +225,18 @@ func TestRecentCueIDsIncludeAllOfOneWrite(t *testing.T) {
 	log.recordCommit()
 	require.Equal(t, ids[len(ids)-media.CueHistoryLength:], log.state.RecentCueIDs)
 }
+
+func TestBroadcastWithoutAnEndRecordEndsItsCues(t *testing.T) {
+	log, endTime := newEventLog(), sequenceEpoch.Add(time.Minute)
+	log.appendHeader(media.Header{Cues: []media.Cue{
+		{ID: "running", Revision: 1, StartDate: sequenceEpoch, Duration: time.Hour},
+		{ID: "short", Revision: 1, StartDate: sequenceEpoch, Duration: time.Second},
+		{ID: "sold", Revision: 1, StartDate: sequenceEpoch, Duration: time.Hour, EndDate: sequenceEpoch, EndReason: media.CueSoldOut},
+	}})
+	log.recordCommit()
+	for _, next := range []State{log.state.release(&log.last, EndRequested), log.state.startTimeline(2, 8, endTime)} {
+		_, events := next.takeEvents(endTime)
+		require.Equal(t, []string{"cue.ended running", "cue.ended short", "broadcast.ended"}, describeEvents(events))
+		require.Equal(t, []any{media.CueBroadcastEnded, endTime, media.CueExpired}, []any{events[0].Cue.EndReason, events[0].Cue.EndDate, events[1].Cue.EndReason})
+	}
+}

@@ -1,6 +1,7 @@
 package partlog
 
 import (
+	"slices"
 	"time"
 
 	"vaselka/internal/media"
@@ -77,6 +78,9 @@ func (s State) takeEvents(wallTime time.Time) (State, []media.Event) {
 			if event.Time.IsZero() {
 				event.Time = truncateEventTime(wallTime)
 			}
+			if event.Type == media.EventCueEnded && event.Cue.EndReason == "" {
+				event.Cue = endWithBroadcast(event.Cue, event.Time)
+			}
 			events = append(events, event)
 		}
 	}
@@ -84,4 +88,13 @@ func (s State) takeEvents(wallTime time.Time) (State, []media.Event) {
 	addEvents(s.listUnreportedHostEvents())
 	s.unqueuedEvents, s.unqueuedCaptions = nil, nil
 	return s, events
+}
+
+// endWithBroadcast returns the last state of a cue whose broadcast is over at endTime, without an end record.
+func endWithBroadcast(cue media.Cue, endTime time.Time) media.Cue {
+	cue.EndDate, cue.EndReason = cue.PlannedEndDate(), media.CueExpired
+	if endTime.Before(cue.EndDate) {
+		cue.EndDate, cue.EndReason = slices.MaxFunc([]time.Time{endTime.Truncate(time.Millisecond), cue.StartDate}, time.Time.Compare), media.CueBroadcastEnded
+	}
+	return cue
 }

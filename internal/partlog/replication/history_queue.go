@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 
 	"vaselka/internal/cluster/metadata"
@@ -46,7 +47,9 @@ func buildHistoryWrites(states *States, swap partlog.StateSwap) ([]metadata.Clau
 	changes := media.ConfirmedChanges{Captions: swap.Captions}
 	for _, event := range swap.Events {
 		if event.Cue.ID != "" && event.Cue.EndReason != media.CueExpired {
-			changes.Cues = append(changes.Cues, media.CueChange{Position: event.Position, Cue: event.Cue})
+			// A change that no record has made follows them all.
+			position := cmp.Or(event.Position, media.Position{Sequence: previous.SequenceLimit + 1})
+			changes.Cues = append(changes.Cues, media.CueChange{Position: position, Cue: event.Cue})
 		}
 	}
 	if key.StartsTimeline = next.IsOpen() && next.BroadcastID() == key.BroadcastID && next.Timeline != previous.Timeline; key.StartsTimeline {

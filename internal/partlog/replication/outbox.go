@@ -9,8 +9,8 @@ import (
 	"vaselka/internal/partlog"
 )
 
-// OutboxTableName names the etcd table of undelivered events. A key is a channel's name, a slash and a suffix that orders the
-// channel's batches. Each is written once, and deleted when its events have been delivered. HistoryKeyPrefix starts the other keys.
+// OutboxTableName names the etcd table of undelivered events. A key is a channel's name, a slash and a unique suffix.
+// Each is written once, which orders a channel's batches, and deleted when its events have been delivered. HistoryKeyPrefix starts the other keys.
 const OutboxTableName = "webhook-events"
 
 // EventBatch holds the events of one change of a log state.

@@ -78,6 +78,8 @@ func (c *channel) addEvents(next partlog.State, events []media.Event) {
 			if event.Position == (media.Position{}) {
 				w.outcomes["coalesced event"]++
 			}
+		case event.Type == media.EventCueEnded:
+			w.require(event.Cue.Revision == c.cueRevisions[event.Cue.ID], "events: revision %d of a cue ends, expected its last", event.Cue.Revision)
 		case event.Cue.ID != "":
 			previous := c.cueRevisions[event.Cue.ID]
 			w.require(event.Cue.Revision == previous+1, "events: revision %d of a cue follows %d", event.Cue.Revision, previous)
