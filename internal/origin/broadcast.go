@@ -88,7 +88,8 @@ type broadcast struct {
 	// loadedCueIDs is nil unless the packager awaits the IDs that earlier writers have used.
 	loadedCueIDs <-chan []metadata.Entry[struct{}]
 	// hasMarks reports that an encoder has sent a cue. etcd's use of its quota is then followed, to be known at the next one.
-	hasMarks bool
+	hasMarks     bool
+	waitingMarks []waitingMark
 	// releaseTime is when the writer of an ended or unstarted broadcast is released.
 	releaseTime    time.Time
 	isEndCommitted bool
@@ -354,6 +355,7 @@ func (b *broadcast) handleCommit(header *media.Header) {
 	}
 	if b.hasMarks {
 		b.service.etcdSpace.RequestRead()
+		b.retryMarks(now)
 	}
 	b.confirmStreamKey()
 	b.moveToItsRegion(now)

@@ -181,3 +181,18 @@ func TestSuspendedWriterNamesItsReasonForEveryCueRequestButAnEnd(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestEncodersCuesBeyondTheBurstWaitAndKeepTheirFrame(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		const cueCount = 24
+		channel := startCluster(t).createChannel(t)
+		host := channel.startHost(0).publishInBackground()
+		channel.waitForKind(media.KindPart)
+		for index := range cueCount {
+			require.NoError(t, host.WriteCue(media.Cue{ID: fmt.Sprint(index)}, 0))
+		}
+		cues := channel.waitForRecord(func(record *media.Record) bool { return len(record.Cues) == cueCount }).Cues
+		require.WithinDuration(t, cues[0].StartDate, cues[cueCount-1].StartDate, 50*time.Millisecond)
+	})
+}

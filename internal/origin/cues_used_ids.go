@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -9,8 +8,6 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
-	"vaselka/internal/origin/native"
-	"vaselka/internal/origin/packager"
 )
 
 const (
@@ -61,15 +58,6 @@ func (b *broadcast) startLoadingUsedCueIDs() {
 			}
 		}
 	}()
-}
-
-// addMark starts an encoder's cue, which has passed no control node.
-func (b *broadcast) addMark(entry uint64, mark native.Mark, now time.Time) error {
-	b.hasMarks = true
-	if err := cmp.Or(b.service.etcdSpace.CheckSpace(), b.admitCueRevision(packager.CueStart, now), b.applyUsedCueIDs()); err != nil {
-		return err
-	}
-	return b.packager.AddMark(entry, mark.Cue, mark.DecodeTime)
 }
 
 // applyUsedCueIDs returns nil once the packager has the IDs that earlier writers have used.

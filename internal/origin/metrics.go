@@ -38,7 +38,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		standbyCount:    newGauge("vaselka_origin_standby_encoders", "Encoders that stand by for the failure of their channel's other encoder."),
 		switchCount:     newCounter("vaselka_origin_encoder_switches_total", "Switches between a channel's primary and backup encoders."),
 		ingestBytes:     newCounter("vaselka_origin_ingest_bytes_total", "Frame bytes received for written channels."),
-		droppedCueCount: newCounter("vaselka_origin_dropped_cues_total", "Encoder cue marks above the rate limit."),
+		droppedCueCount: newCounter("vaselka_origin_dropped_cues_total", "Encoder cue marks that were invalid, or for which a limit lasted too long."),
 		gapCount:        newCounter("vaselka_origin_gap_segments_total", "Committed gap segments."),
 		absentPartCount: newCounter("vaselka_origin_absent_parts_total", "Parts of single rungs committed as absent."),
 		refusalCount: factory.NewCounterVec(prometheus.CounterOpts{

@@ -232,10 +232,7 @@ func (b *broadcast) addBatch(batch *native.Batch, now time.Time) error {
 		b.session.activityTime = now
 	}
 	for _, mark := range batch.Marks {
-		// A broadcast matters more than a flood of its own cues, so these are dropped and counted.
-		if b.addMark(entry, mark, now) != nil {
-			b.service.metrics.droppedCueCount.Inc()
-		}
+		b.addMark(entry, mark, now)
 		entry++
 	}
 	b.session.nextEntry = entry

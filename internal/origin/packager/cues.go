@@ -104,23 +104,30 @@ func (p *Packager) AddCueCommand(command CueCommand, now time.Time) (*CueResult,
 	return pending.result, p.addPendingCue(pending)
 }
 
-// AddMark starts a cue that is an entry of the current session, at the frame with the given decode time.
-func (p *Packager) AddMark(entry uint64, cue media.Cue, decodeTime int64) error {
+// Mark is an encoder's cue.
+type Mark struct{ pending pendingCue }
+
+// ReceiveMark takes a cue that is an entry of the current session, for the frame with the given decode time. isNew is false if the
+// session has had the entry.
+func (p *Packager) ReceiveMark(entry uint64, cue media.Cue, decodeTime int64) (_ Mark, isNew bool) {
 	s := p.session
-	s.nextEntry = max(s.nextEntry, entry+1)
-	if entry < s.nextMarkEntry {
-		return nil
-	}
-	s.nextMarkEntry = entry + 1
+	isNew = entry >= s.nextMarkEntry
+	s.nextEntry, s.nextMarkEntry = max(s.nextEntry, entry+1), max(s.nextMarkEntry, entry+1)
 	command := CueCommand{Action: CueStart, Cue: media.Cue{ID: cue.ID, Attributes: cue.Attributes}}
-	if p.last != nil {
-		// An encoder receives no result, so a refusal is returned now, for the caller to count.
-		if _, err := p.tryCommand(p.last.Cues, pendingCue{command: command}); err != nil {
-			return err
-		}
-	}
-	return p.addPendingCue(pendingCue{command: command, result: new(CueResult), markSession: s, markTime: decodeTime})
+	return Mark{pendingCue{command: command, result: new(CueResult), markSession: s, markTime: decodeTime}}, isNew
 }
+
+// CheckMark returns the refusal that the next record would have for the mark. An encoder receives no result.
+func (p *Packager) CheckMark(mark Mark) error {
+	if err := mark.pending.command.Validate(); err != nil || p.last == nil {
+		return err
+	}
+	_, err := p.tryCommand(p.predictCues(mark.pending), pendingCue{command: mark.pending.command})
+	return err
+}
+
+// StartMark queues the mark for the next record.
+func (p *Packager) StartMark(mark Mark) error { return p.addPendingCue(mark.pending) }
 
 func (p *Packager) addPendingCue(added pendingCue) error {
 	if err := cmp.Or(added.command.Validate(), p.checkQueueLength(added)); err != nil {
