@@ -122,7 +122,7 @@ func (a *API) listBroadcasts(request *http.Request, _ noBody) (list admin.Broadc
 			break
 		}
 		broadcast, err := describe(ctx, recording)
-		if errors.Is(err, archive.ErrDamaged) { // It lacks its cues.
+		if errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrNotFound) { // It lacks its cues.
 			list.DamagedIDs = append(list.DamagedIDs, broadcast.ID)
 		} else if err != nil {
 			return list, err

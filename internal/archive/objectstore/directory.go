@@ -57,6 +57,14 @@ func convertFileError(err error) error {
 	return err
 }
 
+// unreadableVersion lets CompareAndSwap replace a file for which isUnreadable is true.
+const unreadableVersion Version = "unreadable"
+
+// isUnreadable reports whether err is that of a bad sector or of a file system's failed checksum.
+func isUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
 func hashContent(data []byte) Version { return Version(fmt.Sprintf("%x", sha256.Sum256(data))) }
 
 func (d *directoryStore) Get(ctx context.Context, key string) ([]byte, Version, error) {
@@ -72,7 +80,9 @@ func (d *directoryStore) Get(ctx context.Context, key string) ([]byte, Version, 
 
 func (d *directoryStore) readFile(key string) ([]byte, Version, error) {
 	data, err := os.ReadFile(d.getPath(key))
-	if err != nil {
+	if isUnreadable(err) {
+		return nil, unreadableVersion, err
+	} else if err != nil {
 		return nil, "", convertFileError(err)
 	}
 	return data, hashContent(data), nil

@@ -46,7 +46,7 @@ func (d *directoryStore) CompareAndSwap(ctx context.Context, key string, expecte
 		if err := removeFiles(candidates, func(name string) bool { return strings.HasPrefix(name, namePrefix) && name != ownName }); err != nil {
 			return err
 		}
-		if _, actual, err := d.readFile(key); err != nil && !errors.Is(err, ErrNotFound) {
+		if _, actual, err := d.readFile(key); err != nil && !errors.Is(err, ErrNotFound) && actual != unreadableVersion {
 			return err
 		} else if actual != expected {
 			return fmt.Errorf("%w: %s", ErrConflict, key)

@@ -150,9 +150,12 @@ func (s *SharedStore) verifyResult(ctx context.Context, err error) error {
 	return err
 }
 
-// Get implements Store.
+// Get implements Store. An unreadable file of a readable store is empty, which its reader takes for damage instead of an outage.
 func (s *SharedStore) Get(ctx context.Context, key string) ([]byte, Version, error) {
 	data, version, err := s.store.Get(ctx, key)
+	if version == unreadableVersion {
+		err = nil
+	}
 	if err = s.verifyResult(ctx, err); err != nil {
 		return nil, "", err
 	}

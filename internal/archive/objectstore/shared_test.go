@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -125,4 +126,20 @@ func TestCallOfAHungDirectoryEndsWithItsContext(t *testing.T) {
 	writer, err := os.OpenFile(directory+"/identity", os.O_RDWR, 0)
 	require.NoError(t, err)
 	require.NoError(t, writer.Close())
+}
+
+func TestUnreadableFileIsEmptyAndCanBeReplaced(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs /proc")
+	}
+	directory := t.TempDir()
+	store := openShared(t, directory, new(testRegistry))
+	require.NoError(t, os.Symlink("/proc/self/mem", directory+"/root")) // Reading its start fails with EIO.
+	data, version, err := store.Get(t.Context(), "root")
+	require.NoError(t, err)
+	require.Empty(t, data)
+	_, err = store.CompareAndSwap(t.Context(), "root", "", []byte("x"))
+	require.ErrorIs(t, err, objectstore.ErrConflict)
+	_, err = store.CompareAndSwap(t.Context(), "root", version, []byte("x"))
+	require.NoError(t, err)
 }
