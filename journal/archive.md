@@ -36,6 +36,7 @@ running totals would be exact for short visits, but two archivers attribute an i
 rung share one extent. Rungs that an operator names are encoded.
 
 **Retention is a queue in the store.** Keys sort by due date, so a pass does not depend on the number of recordings, and a new cluster continues it.
+A review deletes only on [fresh evidence](bugs/loss-601-deletion-without-evidence.md), and an absence counts only in a store that has [the expected identity](bugs/loss-604-absent-store-is-empty.md).
 
 ## Measurements
 

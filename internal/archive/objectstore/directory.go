@@ -27,7 +27,12 @@ const (
 )
 
 // directoryStore has one file per object.
-type directoryStore struct{ root string }
+type directoryStore struct {
+	root string
+	// Tests replace these system calls.
+	readUsage     func(path string, usage *syscall.Statfs_t) error
+	syncDirectory func(path string) error
+}
 
 type (
 	reserveKey     struct{}
@@ -71,7 +76,7 @@ func (d *directoryStore) Get(ctx context.Context, key string) ([]byte, Version, 
 	data, version, err := d.readFile(key)
 	if err == nil && ctx.Value(durableReadKey{}) != nil {
 		// A read-only file system has nothing to sync.
-		if err = syncDirectory(filepath.Dir(d.getPath(key))); errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+		if err = d.syncDirectory(filepath.Dir(d.getPath(key))); errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
 			err = nil
 		}
 	}
@@ -102,7 +107,7 @@ func (d *directoryStore) OpenRange(_ context.Context, key string, offset, size i
 func (d *directoryStore) Put(ctx context.Context, key string, slices ...[]byte) error {
 	path := d.getPath(key)
 	var usage syscall.Statfs_t
-	if size := measureSize(slices); size > maxUnreservedSize && !MayUseReserve(ctx) && syscall.Statfs(d.root, &usage) == nil { // A write reports any other failure.
+	if size := measureSize(slices); size > maxUnreservedSize && !MayUseReserve(ctx) && d.readUsage(d.root, &usage) == nil { // A write reports any other failure.
 		blockSize := uint64(usage.Bsize)
 		if reservedSize := min(usage.Blocks*blockSize/10, maxReservedSize); usage.Bavail*blockSize < reservedSize+uint64(size) {
 			return fmt.Errorf("write %s: the last %d MiB are left to others: %w", path, reservedSize>>20, syscall.ENOSPC)
@@ -143,7 +148,7 @@ func (d *directoryStore) writeAtomically(path string, slices [][]byte, rename fu
 		_ = os.Remove(file.Name()) // rename may have moved it.
 		return err
 	}
-	return syncDirectory(directory)
+	return d.syncDirectory(directory)
 }
 
 // createDirectory is os.MkdirAll, and also syncs the parent of each new directory. It sets the mode of an existing one too, which a
@@ -157,7 +162,7 @@ func (d *directoryStore) createDirectory(path string) error {
 		if err := os.Mkdir(path, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		if err := syncDirectory(filepath.Dir(path)); err != nil {
+		if err := d.syncDirectory(filepath.Dir(path)); err != nil {
 			return err
 		}
 		info, err = os.Stat(path)

@@ -9,11 +9,16 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/archive"
+	"vaselka/internal/archive/archivetest"
 	"vaselka/internal/archive/objectstore"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/media/mediatest"
 )
 
 func openDirectory(t *testing.T, directory string) objectstore.Store {
@@ -69,4 +74,30 @@ func TestGroupThatMayWriteTheRootMayWriteEverything(t *testing.T) {
 			return err
 		}))
 	}
+}
+
+func TestFullDirectoryIsThinned(t *testing.T) {
+	directory, id, log := t.TempDir(), archive.RecordingID{ChannelID: 1, BroadcastID: 2}, mediatest.NewLog(2, 100)
+	log.AppendParts(1200)
+	log.AppendEnd()
+	archivetest.Write(t, archive.New(openDirectory(t, directory)), id, "shop", log.Records)
+	full := objectstore.OpenFullDirectory(directory, func() {})
+	require.ErrorIs(t, full.Put(t.Context(), "large", make([]byte, 1<<20)), syscall.ENOSPC)
+	recording, err := archive.New(full).ReadRecording(t.Context(), id)
+	require.NoError(t, err)
+	_, err = recording.ApplyRetention(t.Context(), metadata.RecordingSettings{ThinningSeconds: 1}, recording.EndDate.Add(time.Hour))
+	require.NoError(t, err)
+	objects, err := os.ReadDir(filepath.Join(directory, "v1/objects", id.String()))
+	require.NoError(t, err)
+	require.Len(t, objects, 1)
+}
+
+func TestWriterSyncsTheRootThatItReads(t *testing.T) {
+	directory, id, log := t.TempDir(), archive.RecordingID{ChannelID: 1, BroadcastID: 2}, mediatest.NewLog(2, 100)
+	log.AppendParts(5)
+	archivetest.Write(t, archive.New(openDirectory(t, directory)), id, "shop", log.Records)
+	syncCount := 0
+	_, err := archive.New(objectstore.OpenFullDirectory(directory, func() { syncCount++ })).ReadOrCreateRecording(t.Context(), id)
+	require.NoError(t, err)
+	require.Equal(t, 1, syncCount)
 }

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,7 +58,7 @@ func Open(rawURL string) (Store, error) {
 	case parsed.User != nil:
 		return nil, fmt.Errorf("archive URL %q has credentials, expected them in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", parsed.Redacted())
 	case parsed.Scheme == "file" && parsed.Host == "" && filepath.IsAbs(parsed.Path) && parsed.RawQuery == "" && parsed.Fragment == "":
-		return &directoryStore{root: parsed.Path}, nil
+		return &directoryStore{root: parsed.Path, readUsage: syscall.Statfs, syncDirectory: syncDirectory}, nil
 	case parsed.Scheme == "s3" && parsed.Host != "":
 		return openBucket(parsed)
 	}

@@ -1,0 +1,34 @@
+# LOSS-604: an absent store is taken for an empty one
+
+Found by an independent test of recording, and by a comparison with S3's documentation.
+
+## How it showed
+
+With a `file://` store unmounted for 20 s, 15 segments were lost and no error was counted. Behind a proxy that answered 404, a replay and a deletion got 404.
+
+## Cause
+
+An absent key was the only sign of an absent recording, so archivers started a new one in the mount point, and both spools dropped their chunks. The S3 client reports any 404 as `NoSuchKey`.
+
+## Fix
+
+A store has `v1/identity`, which etcd and backups also have, by the store's URL. `objectstore.SharedStore` reports an absence, or the end of a listing, only after it has read the expected identity.
+A directory is also verified before and after each write. A bucket's 404 needs an S3 error document. The guide names the permissions.
+
+A control node or archiver creates the identity only if etcd has none, and not before a new cluster has its first channel or its restore. Routers and edges expect the first that they see.
+Until a store of an earlier release has one, any of its channels stands for it.
+
+| Option | Why not |
+|---|---|
+| Refuse an absent root directory | A mount point exists while nothing is mounted. |
+| Keep the identity in the archiver's data directory | A new archiver, and every recovery, would create a second store. |
+| Verify every request to a bucket | It would double the requests, and `If-Match` already proves which store has the root. |
+
+## Cost
+
+An absence, a complete listing, a creation and a deletion take one more read. A lost store's replacement at the same URL needs its identity from the operator.
+A cluster that is recovered from a backup of an earlier release, while its store is absent, still creates a new one, and then refuses the real one.
+
+## Tests
+
+`shared_test.go` in `internal/archive/objectstore`, and `TestRecoveredClusterExpectsTheStoreOfItsBackup` in `internal/control`.
