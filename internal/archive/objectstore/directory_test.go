@@ -79,6 +79,9 @@ func TestGroupThatMayWriteTheRootMayWriteEverything(t *testing.T) {
 func TestFullDirectoryIsThinned(t *testing.T) {
 	directory, id, log := t.TempDir(), archive.RecordingID{ChannelID: 1, BroadcastID: 2}, mediatest.NewLog(2, 100)
 	log.AppendParts(1200)
+	for _, record := range log.Records {
+		record.Payload, record.Parts[1].Size = append(record.Payload, make([]byte, 100)...), record.Parts[1].Size+100
+	}
 	log.AppendEnd()
 	archivetest.Write(t, archive.New(openDirectory(t, directory)), id, "shop", log.Records)
 	full := objectstore.OpenFullDirectory(directory, func() {})
