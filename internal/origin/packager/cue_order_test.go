@@ -24,13 +24,11 @@ func buildSequencedBid(sequence int) packager.CueCommand {
 	return command
 }
 
-func queueCommands(t *testing.T, s *simulator, commands ...packager.CueCommand) (results []*packager.CueResult) {
+func queueCommands(t *testing.T, s *simulator, commands ...packager.CueCommand) {
 	for _, command := range commands {
-		result, err := s.packager.AddCueCommand(command, s.now)
+		_, err := s.packager.AddCueCommand(command, s.now)
 		require.NoError(t, err)
-		results = append(results, result)
 	}
-	return results
 }
 
 func TestUpdateTakesEffectOnlyIfItIsKnownToBeTheLaterOne(t *testing.T) {
