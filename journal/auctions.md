@@ -53,7 +53,7 @@ The first version broke the comparison of the two players' cores: the Go player 
 
 ## Overlapping updates, and cues at the limits
 
-This is the state at `27bc0500`.
+This is the state at `27bc0500`. [The order of updates](order-of-updates.md) has replaced it, and the extra revisions of an overtaken update.
 
 - One request takes effect at most once. If two updates overlap, each attribute keeps the value of the request that arrived later,
   to within the time that one message takes from a control node to the writer. If a failover hides their order, the delayed one gets 503.
