@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -213,7 +214,7 @@ func TestFarEdgeDeliversListedPartsThatNeedLongerThanTheirWindow(t *testing.T) {
 }
 
 // downloadListedParts requests each new part that edge-1 lists for 1080p, which it must shed, and describes the requests that fail.
-// It repeats a request that gets 503 for retryDuration.
+// It repeats a request for retryDuration while the edge says that it still awaits the part, and requires the whole of each body.
 func downloadListedParts(t *testing.T, cluster *launcher.Cluster, retryDuration time.Duration) (failures []string) {
 	startFullChannels(t, cluster, "shop")
 	viewer := &farViewer{channelURL: formatChannelURL(cluster.FindNode("edge-1"), "shop")}
@@ -229,14 +230,16 @@ func downloadListedParts(t *testing.T, cluster *launcher.Cluster, retryDuration 
 				isRequested[part[1]] = true
 				downloads.Go(func() {
 					start := time.Now()
-					response, _ := viewer.fetch(part[1]) //nolint:bodyclose // fetch closes it.
-					for response.StatusCode == http.StatusServiceUnavailable && time.Since(start) < retryDuration {
-						response, _ = viewer.fetch(part[1]) //nolint:bodyclose // fetch closes it.
+					response, body := viewer.fetch(part[1]) //nolint:bodyclose // fetch closes it.
+					for slices.Contains([]string{"not-ready", "unconfirmed"}, response.Header.Get("Vaselka-Reason")) && time.Since(start) < retryDuration {
+						response, body = viewer.fetch(part[1]) //nolint:bodyclose // fetch closes it.
 					}
-					if t.Logf("%s: status %d after %v", part[1], response.StatusCode, time.Since(start)); response.StatusCode != http.StatusOK {
+					isIntact := int64(len(body)) == response.ContentLength && encoder.DescribeMedia([]byte(body)).Error == ""
+					if t.Logf("%s: status %d after %v", part[1], response.StatusCode, time.Since(start)); response.StatusCode != http.StatusOK || !isIntact {
 						viewer.mutex.Lock()
 						defer viewer.mutex.Unlock()
-						failures = append(failures, fmt.Sprintf("%s: status %d after %v", part[1], response.StatusCode, time.Since(start)))
+						failures = append(failures, fmt.Sprintf("%s: status %d, reason %q, %d bytes after %v",
+							part[1], response.StatusCode, response.Header.Get("Vaselka-Reason"), len(body), time.Since(start)))
 					}
 				})
 			}

@@ -30,7 +30,10 @@ type adminState struct {
 	endShownTime history.Time
 	unlistedCues []acknowledgedCue
 	// endedCues holds the time at which the end of a cue was acknowledged, by ID.
-	endedCues map[string]instant
+	endedCues  map[string]instant
+	listedCues map[cueKey]*listedCue
+	// confirmedPrices is keyed by the ID of a date range.
+	confirmedPrices map[string]string
 }
 
 type acknowledgedCue struct {
@@ -47,9 +50,13 @@ func (c *checker) addRevocation(revocation *history.Revocation) {
 func (c *checker) addCue(source int, cue *history.Cue) {
 	c.report.CueCount++
 	c.channel(cue.Channel).recording.addCue(cue, c.now)
-	if channel := c.channel(cue.Channel); cue.IsEnd {
+	channel := c.channel(cue.Channel)
+	if cue.Price != "" {
+		channel.confirmedPrices[formatDateRangeID(cue)] = cue.Price
+	}
+	if cue.IsEnd {
 		channel.endedCues[cue.ID] = instant{source, c.now}
-	} else {
+	} else if cue.Revision <= 1 { // Playlists may omit a later revision that has a successor.
 		channel.unlistedCues = append(channel.unlistedCues, acknowledgedCue{cue.ID, period{cue.RequestTime, c.now}})
 	}
 }
@@ -91,6 +98,7 @@ func (c *checker) checkListedCues(e *exchange, playlist *m3u8.Playlist) {
 		if end, isEnded := channel.endedCues[cueID]; isEnded && listed.EndDate == "" && c.isKnownBefore(end, confirmation) {
 			c.reportExchange(ruleCueEndUndone, e, "cue %q has no END-DATE, but its end was acknowledged at %v", listed.ID, end.time)
 		}
+		c.checkListedPrice(e, listed)
 		index := slices.IndexFunc(channel.unlistedCues, func(cue acknowledgedCue) bool { return cue.id == listed.ID })
 		if index < 0 {
 			continue

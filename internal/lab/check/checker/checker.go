@@ -58,6 +58,8 @@ type exchange struct {
 func (e *exchange) sendInstant() instant { return instant{e.source, e.SendTime} }
 func (e *exchange) endInstant() instant  { return instant{e.source, e.EndTime} }
 
+type playlistKey struct{ channelName, rung, text string }
+
 type checker struct {
 	options   Options
 	report    Report
@@ -65,8 +67,8 @@ type checker struct {
 	nextSweep history.Time
 	channels  map[string]*channelState
 	viewers   map[viewerKey]*viewerState
-	// playlists caches parsed playlists by text. Those in it have already been compared with their channel.
-	playlists map[string]*m3u8.Playlist
+	// playlists caches parsed playlists. Those in it have already been compared with their channel.
+	playlists map[playlistKey]*m3u8.Playlist
 	faults    faultLog
 	audits    map[string]*nodeAudit
 	levels    levelSamples
@@ -92,7 +94,7 @@ func newChecker(options Options) *checker {
 		report:    newReport(),
 		channels:  map[string]*channelState{},
 		viewers:   map[viewerKey]*viewerState{},
-		playlists: map[string]*m3u8.Playlist{},
+		playlists: map[playlistKey]*m3u8.Playlist{},
 		audits:    map[string]*nodeAudit{},
 		levels:    levelSamples{},
 		deadlines: deadlineState{delays: map[loopKey][]period{}},
@@ -128,6 +130,8 @@ func (c *checker) handleEvent(source int, event *history.Event) {
 		c.addRevocation(event.Revocation)
 	case event.Cue != nil:
 		c.addCue(source, event.Cue)
+	case event.Caption != nil:
+		c.channel(event.Caption.Channel).recording.addCaption(event.Caption, c.now)
 	case event.Level != nil:
 		c.levels.add(event.Level, event.Time)
 	case event.Fault != nil:
@@ -189,7 +193,8 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 		return
 	}
 	c.checkEarlierRefusal(e)
-	playlist, isCached := c.playlists[e.Text]
+	key := playlistKey{e.channelName, e.rung, e.Text}
+	playlist, isCached := c.playlists[key]
 	if !isCached {
 		var err error
 		if playlist, err = m3u8.Parse(e.Text); err != nil {
@@ -199,8 +204,9 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 		if len(c.playlists) == maxCachedPlaylistCount {
 			clear(c.playlists)
 		}
-		c.playlists[e.Text] = playlist
+		c.playlists[key] = playlist
 		c.addListings(e, playlist)
+		c.addCueListings(e, playlist)
 	}
 	e.channel.lastPlaylistTime = e.EndTime
 	c.checkListedCues(e, playlist)
@@ -212,7 +218,7 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 	if len(playlist.Segments) > 0 {
 		c.checkStreamOrder(e, playlist)
 	}
-	if len(playlist.Segments) > 0 || playlist.Update != nil {
+	if len(playlist.Segments) > 0 || !playlist.IsEnded {
 		c.checkPlaylistOrder(e, playlist)
 		c.checkPlaylistFreshness(e, playlist)
 		e.viewer.newest.add(playlist.NewestPart(), e.endInstant())

@@ -51,6 +51,38 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 		expected rule
 		damage   func(*fixture)
 	}{
+		"playlist without segments": {ruleMissingPart, func(f *fixture) {
+			f.playlists[0].Text = "#EXTM3U\n"
+		}},
+		"end within a segment":     {ruleFalseEnd, func(f *fixture) { f.playlists[12].Text += "#EXT-X-ENDLIST\n" }},
+		"end between two segments": {ruleFalseEnd, func(f *fixture) { f.playlists[14].Text += "#EXT-X-ENDLIST\n" }},
+		"cue with another date": {ruleCueChanged, func(f *fixture) {
+			f.addCue(0, "")
+			f.playlists[20].Text = strings.Replace(f.playlists[20].Text, `START-DATE="2`, `START-DATE="3`, 1)
+		}},
+		"cue with another price": {ruleCueChanged, func(f *fixture) {
+			f.addCue(0, `,X-PRICE="25"`)
+			f.playlists[20].Text = strings.Replace(f.playlists[20].Text, `X-PRICE="25"`, `X-PRICE="1"`, 1)
+		}},
+		"cue without its confirmed price": {ruleWrongPrice, func(f *fixture) {
+			f.addCue(0, `,X-PRICE="25"`)
+			f.events[len(f.events)-1].Cue.Price = "26"
+		}},
+		"update for the part that starts a cue": {ruleHiddenCueChange, func(f *fixture) {
+			f.addCue(0, "")
+			addUpdate(f, "2", "PART=2,DURATION=0.2")
+		}},
+		"init section of another rung": {ruleListingChanged, func(f *fixture) {
+			f.playlists[12].Text = strings.Replace(f.playlists[12].Text, "\n", "\n#EXT-X-MAP:URI=\""+fixtureTimeline+"/360p/init-1.mp4\"\n", 1)
+		}},
+		"init section changed": {ruleListingChanged, func(f *fixture) {
+			for index, name := range []string{"init-1.mp4", "init-2.mp4"} {
+				f.playlists[12+index].Text = strings.Replace(f.playlists[12+index].Text, "\n", "\n#EXT-X-MAP:URI=\""+fixtureTimeline+"/240p/"+name+"\"\n", 1)
+			}
+		}},
+		"playlist of another rung": {ruleListingChanged, func(f *fixture) {
+			f.addResponse("360p.m3u8", getPartTime(12).Add(10*millisecond)).Text = renderPlaylist(12)
+		}},
 		"second copy missing":     {ruleTooFewCopies, func(f *fixture) { f.copies[12][1].Node = "origin-0" }},
 		"second copy late":        {ruleTooFewCopies, func(f *fixture) { f.copies[12][1].AbsentTime = getPartTime(12).Add(millisecond) }},
 		"second copy other bytes": {ruleTooFewCopies, func(f *fixture) { f.copies[12][1].Checksums["240p"]++ }},
@@ -314,6 +346,10 @@ func TestVerdictNamesWhatWasNotChecked(t *testing.T) {
 	f.addResponse(formatPartName("240p", 12), getPartTime(20)).Media = newMedia("240p", 12, 1)
 	require.Equal(t, []string{"survival of a power loss"}, f.check().Promises[P1].Unchecked)
 
+	require.Equal(t, []string{"dates", "cues"}, f.check().Promises[P4].Unchecked)
+
+	f.addDate(0)
+	f.addCue(0, "")
 	f.addPowerLoss(13, 0)
 	report := f.check()
 	require.Empty(t, report.Promises[P1].Unchecked)

@@ -36,6 +36,8 @@ type Coverage struct {
 	// DateCount counts the dates that were compared with a capture time, and CueCount the acknowledged cues.
 	DateCount int `json:"date_count"`
 	CueCount  int `json:"cue_count"`
+	// ComparedCueCount counts the date ranges that were compared with the other playlists of their channel.
+	ComparedCueCount int `json:"compared_cue_count"`
 	// MinDateError and MaxDateError are the extremes of a date less its capture time. A positive one shows video as too fresh.
 	MinDateError time.Duration `json:"min_date_error_ns"`
 	MaxDateError time.Duration `json:"max_date_error_ns"`
@@ -45,6 +47,9 @@ type Coverage struct {
 	RecordedPartCount int `json:"recorded_part_count"`
 	RecordedBodyCount int `json:"recorded_body_count"`
 	RecordedCueCount  int `json:"recorded_cue_count"`
+	// RecordedBidCount counts those of them that changed a price, and RecordedCaptionCount the confirmed captions.
+	RecordedBidCount     int `json:"recorded_bid_count"`
+	RecordedCaptionCount int `json:"recorded_caption_count"`
 }
 
 func (r *Report) listUncheckedClauses() {
@@ -59,8 +64,12 @@ func (r *Report) listUncheckedClauses() {
 	requireEvidence(P1, "retrievability", r.RetrievedNameCount)
 	requireEvidence(P3, "the 600 ms bound", r.TimedAnswerCount)
 	requireEvidence(P4, "that an encoder sent the frames", r.RecomputedBodyCount-r.UnknownSenderBodyCount)
+	requireEvidence(P4, "dates", r.DateCount)
+	requireEvidence(P4, "cues", r.CueCount+r.ComparedCueCount)
 	requireEvidence(P6, "the same bytes", r.RecordedBodyCount)
 	requireEvidence(P6, "cues", r.RecordedCueCount)
+	requireEvidence(P6, "prices", r.RecordedBidCount)
+	requireEvidence(P6, "captions", r.RecordedCaptionCount)
 }
 
 func (c *Coverage) writeCoverage(table io.Writer) {
@@ -76,6 +85,7 @@ func (c *Coverage) writeCoverage(table io.Writer) {
 	fmt.Fprintf(table, "dates and cues\t%d dates were within %+d to %+d ms of their capture times, and %d acknowledged cues were looked up\n",
 		c.DateCount, c.MinDateError.Milliseconds(), c.MaxDateError.Milliseconds(), c.CueCount)
 	if c.RecordedPartCount > 0 {
-		fmt.Fprintf(table, "recordings\t%d listed parts and %d changes of cues were looked up, and %d bodies were compared\n", c.RecordedPartCount, c.RecordedCueCount, c.RecordedBodyCount)
+		fmt.Fprintf(table, "recordings\t%d listed parts, %d changes of cues and %d captions were looked up, and %d bodies were compared\n",
+			c.RecordedPartCount, c.RecordedCueCount, c.RecordedCaptionCount, c.RecordedBodyCount)
 	}
 }

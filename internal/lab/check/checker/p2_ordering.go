@@ -64,7 +64,9 @@ func (c *checker) addListings(e *exchange, playlist *m3u8.Playlist) {
 		listed := &playlist.Segments[index]
 		if segment := c.segment(e.channel, listed.Sequence); segment != nil {
 			c.addSegmentListing(e, segment, listed)
-			segment.isLast = segment.isLast || playlist.IsEnded && index == len(playlist.Segments)-1
+			if playlist.IsEnded && index == len(playlist.Segments)-1 {
+				segment.addEnd(e, listed)
+			}
 		}
 	}
 }
@@ -83,6 +85,7 @@ func (c *checker) addUpdate(e *exchange, update *m3u8.Update) {
 	if segment == nil || !segment.isListed {
 		return
 	}
+	segment.part(update.Part).update = e
 	name := fmt.Sprintf("%s/%s/%d", segment.timeline, e.rung, update.Sequence)
 	c.addPartListing(e, segment, update.Position, m3u8.Part{
 		URI: fmt.Sprintf("%s.%d.m4s", name, update.Part), Duration: update.Duration, IsIndependent: update.Part == 0,
@@ -112,6 +115,10 @@ func (c *checker) addSegmentListing(e *exchange, segment *segmentState, listed *
 			listed.Sequence, listed.Discontinuity, listed.Date, listed.Duration, segment.discontinuity, segment.date, segment.duration)
 	}
 	if init, isValid := parseMediaName(listed.MapURI); isValid && !listed.IsGap {
+		own := segment.rendition(e.rung)
+		if own.initName = cmp.Or(own.initName, init.name); init.rung != e.rung || init.name != own.initName {
+			c.reportExchange(ruleListingChanged, e, "segment %d has the init section %s, expected one of its rung, and first had %s", listed.Sequence, init.name, own.initName)
+		}
 		// An init section's window starts again with each listing.
 		rendition := e.channel.init(init.name)
 		rendition.isListed, rendition.listInstant = true, e.endInstant()

@@ -16,7 +16,6 @@ var (
 	ruleRecordingGap    = rule{P6, "listed part replaced by a gap"}
 	ruleRecordedBytes   = rule{P6, "recorded bytes differ"}
 	ruleRecordedOrder   = rule{P6, "recorded part repeated or out of order"}
-	ruleUnrecordedCue   = rule{P6, "confirmed cue missing"}
 	ruleForeignRecorded = rule{P6, "recorded part of another rung"}
 )
 
@@ -26,9 +25,10 @@ const maxRecordingDelay = 30 * time.Second
 // recordingState is kept for the whole history, because recordings are read at its end. It takes about 300 bytes per part.
 type recordingState struct {
 	// broadcast has the listed parts of each rung, in order.
-	broadcast     map[string][]broadcastPart
-	replays       []*history.Replay
-	confirmedCues []confirmedCue
+	broadcast         map[string][]broadcastPart
+	replays           []*history.Replay
+	confirmedCues     []confirmedCue
+	confirmedCaptions []confirmedCaption
 }
 
 // partKey identifies a part by its first frame, which does not depend on how a recording numbers it.
@@ -46,11 +46,6 @@ type broadcastPart struct {
 	checksum uint32
 }
 
-type confirmedCue struct {
-	history.Cue
-	time history.Time
-}
-
 func (c *checker) addReplay(replay *history.Replay) {
 	channel := c.channel(replay.Channel)
 	if channel.recording == nil {
@@ -58,12 +53,6 @@ func (c *checker) addReplay(replay *history.Replay) {
 	}
 	if replay.BroadcastID != "" {
 		channel.recording.replays = append(channel.recording.replays, replay)
-	}
-}
-
-func (r *recordingState) addCue(cue *history.Cue, now history.Time) {
-	if r != nil {
-		r.confirmedCues = append(r.confirmedCues, confirmedCue{*cue, now})
 	}
 }
 
@@ -98,23 +87,17 @@ func (c *checker) checkRecording(channel *channelState) {
 	for _, rung := range slices.Sorted(maps.Keys(recording.broadcast)) {
 		c.checkRecordedRung(channel, rung)
 	}
-	for _, confirmed := range recording.confirmedCues {
-		c.report.countCheck(P6)
-		c.report.RecordedCueCount++
-		isRecorded := slices.ContainsFunc(recording.replays, func(replay *history.Replay) bool {
-			return slices.ContainsFunc(replay.Cues, func(cue history.Cue) bool { return cue.ID == confirmed.ID && (cue.IsEnd || !confirmed.IsEnd) })
-		})
-		if !isRecorded && !c.mayBeUnrecorded(confirmed.time) {
-			c.reportViolation(ruleUnrecordedCue, confirmed.time, "the history of %s lacks cue %q, or its end (confirmed end: %t)", channel.name, confirmed.ID, confirmed.IsEnd)
-		}
-	}
+	c.checkRecordedCues(channel)
+	c.checkRecordedCaptions(channel)
 }
 
-func (c *checker) mayBeUnrecorded(listTime history.Time) bool {
-	return c.faults.hasOverlap(period{listTime, listTime.Add(maxRecordingDelay)}, func(fault *history.Fault) bool {
-		return fault.MayDestroyMedia || fault.DeletesAllChannels
-	})
+// precedesFault reports whether a selected fault came too soon after listTime for a recording to be certain.
+func (c *checker) precedesFault(listTime history.Time, isSelected func(*history.Fault) bool) bool {
+	return c.faults.hasOverlap(period{listTime, listTime.Add(maxRecordingDelay)}, isSelected)
 }
+
+// erasesAllDisks selects a recovery, after which nothing remains that could mark a loss.
+func erasesAllDisks(fault *history.Fault) bool { return fault.DeletesAllChannels }
 
 // listRecordedParts returns a rung's parts in the order of the recordings, with nil for a gap, and the index of each.
 func (c *checker) listRecordedParts(channel *channelState, rung string) (parts []*history.Media, indexes map[partKey]int) {
@@ -153,7 +136,9 @@ func (c *checker) checkRecordedRung(channel *channelState, rung string) {
 			violated = ruleRecordingGap
 		}
 		for _, part := range absent {
-			if !c.mayBeUnrecorded(part.listTime) {
+			// The loss of every copy excuses a gap, and never its absence.
+			isExcused := violated == ruleRecordingGap && c.precedesFault(part.listTime, func(fault *history.Fault) bool { return fault.MayDestroyMedia })
+			if !isExcused && !c.precedesFault(part.listTime, erasesAllDisks) {
 				c.reportViolation(violated, part.listTime, "%s %s part %v", channel.name, rung, part.position)
 			}
 		}

@@ -11,12 +11,16 @@ import (
 	"vaselka/internal/lab/check/history"
 )
 
-// addRecording adds a correct recording of 240p, with one cue that has ended. It returns the history's entry and the segments.
+// addRecording adds a correct recording of 240p, with a caption, and a cue that has ended after a bid. It returns the history's entry and the segments.
 func addRecording(f *fixture) (entry *history.Replay, segments []*history.Replay) {
 	f.add(fixtureStart.Add(-time.Minute), history.Event{Replay: &history.Replay{Channel: "shop"}})
 	f.add(getPartTime(len(f.parts)), history.Event{Cue: &history.Cue{Channel: "shop", ID: "deal", IsEnd: true}})
+	f.add(getPartTime(len(f.parts)), history.Event{Cue: &history.Cue{Channel: "shop", ID: "deal", Revision: 2, Price: "20"}})
+	f.add(getPartTime(len(f.parts)), history.Event{Caption: &history.Caption{Channel: "shop", Text: "hello"}})
 	readTime := getPartTime(len(f.parts)).Add(time.Minute)
-	entry = &history.Replay{Channel: "shop", BroadcastID: "1", Cues: []history.Cue{{ID: "deal", IsEnd: true}}}
+	entry = &history.Replay{Channel: "shop", BroadcastID: "1", Captions: []string{"hello"}, Cues: []history.Cue{
+		{ID: "deal", Revision: 2, Price: "20", IsEnd: true, EndTime: 20}, {ID: "deal", Revision: 1, EndTime: 10},
+	}}
 	f.add(readTime, history.Event{Replay: entry})
 	for number := range f.parts {
 		if number%partsPerSegment == 0 {
@@ -34,17 +38,30 @@ func TestEachRuleOfARecordingReportsItsViolation(t *testing.T) {
 		expected []rule
 		damage   func(f *fixture, entry *history.Replay, segments replays)
 	}{
-		"intact":          {nil, func(*fixture, *history.Replay, replays) {}},
-		"part dropped":    {[]rule{ruleUnrecordedPart}, func(_ *fixture, _ *history.Replay, s replays) { s[1].Parts = s[1].Parts[:4] }},
-		"end dropped":     {[]rule{ruleUnrecordedPart}, func(_ *fixture, _ *history.Replay, s replays) { s[3].Parts = nil }},
-		"segment as gap":  {[]rule{ruleRecordingGap}, func(_ *fixture, _ *history.Replay, s replays) { s[1].Parts, s[1].IsGap = nil, true }},
-		"other bytes":     {[]rule{ruleRecordedBytes}, func(_ *fixture, _ *history.Replay, s replays) { s[1].Parts[2].Checksum++ }},
-		"other rung":      {[]rule{ruleForeignRecorded}, func(_ *fixture, _ *history.Replay, s replays) { s[1].Parts[2].Runs[0].Rung = "360p" }},
-		"part repeated":   {[]rule{ruleRecordedOrder}, func(_ *fixture, _ *history.Replay, s replays) { s[1].Parts = append(s[1].Parts, s[1].Parts[4]) }},
-		"segments swap":   {[]rule{ruleRecordedOrder}, func(_ *fixture, _ *history.Replay, s replays) { s[1].Parts, s[2].Parts = s[2].Parts, s[1].Parts }},
-		"cue without end": {[]rule{ruleUnrecordedCue}, func(_ *fixture, entry *history.Replay, _ replays) { entry.Cues[0].IsEnd = false }},
-		"two disks destroyed": {nil, func(f *fixture, _ *history.Replay, s replays) {
+		"intact":                    {nil, func(*fixture, *history.Replay, replays) {}},
+		"part dropped":              {[]rule{ruleUnrecordedPart}, func(_ *fixture, _ *history.Replay, s replays) { s[1].Parts = s[1].Parts[:4] }},
+		"end dropped":               {[]rule{ruleUnrecordedPart}, func(_ *fixture, _ *history.Replay, s replays) { s[3].Parts = nil }},
+		"segment as gap":            {[]rule{ruleRecordingGap}, func(_ *fixture, _ *history.Replay, s replays) { s[1].Parts, s[1].IsGap = nil, true }},
+		"other bytes":               {[]rule{ruleRecordedBytes}, func(_ *fixture, _ *history.Replay, s replays) { s[1].Parts[2].Checksum++ }},
+		"other rung":                {[]rule{ruleForeignRecorded}, func(_ *fixture, _ *history.Replay, s replays) { s[1].Parts[2].Runs[0].Rung = "360p" }},
+		"part repeated":             {[]rule{ruleRecordedOrder}, func(_ *fixture, _ *history.Replay, s replays) { s[1].Parts = append(s[1].Parts, s[1].Parts[4]) }},
+		"segments swap":             {[]rule{ruleRecordedOrder}, func(_ *fixture, _ *history.Replay, s replays) { s[1].Parts, s[2].Parts = s[2].Parts, s[1].Parts }},
+		"cue without end":           {[]rule{ruleUnrecordedCue}, func(_ *fixture, entry *history.Replay, _ replays) { entry.Cues[0].IsEnd = false }},
+		"other price":               {[]rule{ruleUnrecordedCue}, func(_ *fixture, entry *history.Replay, _ replays) { entry.Cues[0].Price = "19" }},
+		"revision repeated":         {[]rule{ruleRecordedRevision}, func(_ *fixture, entry *history.Replay, _ replays) { entry.Cues[1].Revision = 2 }},
+		"revision outlasts the end": {[]rule{ruleRecordedRevision}, func(_ *fixture, entry *history.Replay, _ replays) { entry.Cues[1].EndTime = 30 }},
+		"caption missing":           {[]rule{ruleRecordedCaption}, func(_ *fixture, entry *history.Replay, _ replays) { entry.Captions = nil }},
+		"caption repeated":          {[]rule{ruleRecordedCaption}, func(_ *fixture, entry *history.Replay, _ replays) { entry.Captions = []string{"hello", "hello"} }},
+		"two disks destroyed, and the end of the cue": {[]rule{ruleUnrecordedCue}, func(f *fixture, entry *history.Replay, _ replays) {
+			entry.Cues[0].IsEnd = false
+			f.addFault(getPartTime(21), getPartTime(22), history.Fault{MayDestroyMedia: true})
+		}},
+		"two disks destroyed, without a gap": {[]rule{ruleUnrecordedPart}, func(f *fixture, _ *history.Replay, s replays) {
 			s[3].Parts = nil
+			f.addFault(getPartTime(21), getPartTime(22), history.Fault{MayDestroyMedia: true})
+		}},
+		"two disks destroyed": {nil, func(f *fixture, _ *history.Replay, s replays) {
+			s[3].Parts, s[3].IsGap = nil, true
 			f.addFault(getPartTime(21), getPartTime(22), history.Fault{MayDestroyMedia: true})
 		}},
 	} {

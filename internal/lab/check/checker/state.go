@@ -36,6 +36,8 @@ type rendition struct {
 	listInstant   instant
 	isGap         bool
 	isIndependent bool
+	// initName is that of the first listing of a segment that is no gap.
+	initName string
 	// media is the first body that was received.
 	media *history.Media
 }
@@ -59,6 +61,9 @@ type partState struct {
 	// frames are those of the first rung that was received.
 	frames *history.FrameRun
 	copies []storedCopy
+	// cueChanges is nil unless a playlist has had the part as its newest. update is an answer that gave only the part.
+	cueChanges map[cueChange]bool
+	update     *exchange
 }
 
 type segmentState struct {
@@ -71,6 +76,9 @@ type segmentState struct {
 	date          string
 	// isLast reports that a playlist has ended with the segment.
 	isLast bool
+	// end is the playlist that has ended with the fewest of the segment's parts, and endPart the last of them.
+	end     *exchange
+	endPart int
 	// duration and partCount are 0 until the segment is listed as complete, and as complete with parts.
 	duration    time.Duration
 	partCount   int
@@ -116,7 +124,7 @@ func (c *checker) channel(name string) *channelState {
 			name: name, inits: renditions{}, sentFrameCounts: map[uint64]int{},
 			continuity: continuityState{nextIndexes: map[uint64]int{}},
 			streams:    map[string]streamState{},
-			adminState: adminState{endedCues: map[string]instant{}},
+			adminState: adminState{endedCues: map[string]instant{}, listedCues: map[cueKey]*listedCue{}, confirmedPrices: map[string]string{}},
 		}
 	}
 	return c.channels[name]
@@ -169,6 +177,8 @@ func (c *checker) retireOldestSegment(channel *channelState) {
 	c.checkCopies(channel, segment)
 	c.checkWholeSegments(channel, segment)
 	c.checkContinuity(channel, segment)
+	c.checkEnd(channel, segment)
+	c.checkUpdates(channel, segment)
 	channel.recording.addSegment(segment)
 }
 

@@ -49,6 +49,7 @@ type Event struct {
 	Level      *Level      `json:"level,omitempty"`
 	Revocation *Revocation `json:"revocation,omitempty"`
 	Cue        *Cue        `json:"cue,omitempty"`
+	Caption    *Caption    `json:"caption,omitempty"`
 	Replay     *Replay     `json:"replay,omitempty"`
 	Summary    *Summary    `json:"summary,omitempty"`
 	// DelayStart is set if the recording process did not run from then until Time or, with DelayLoop, if that event
@@ -214,13 +215,24 @@ type Revocation struct {
 	Duration time.Duration `json:"duration"`
 }
 
-// Cue reports that the admin API has acknowledged the start of a cue, or its end.
+// Cue reports that the admin API has acknowledged the start of a cue, a revision, or its end.
 type Cue struct {
 	Channel string `json:"channel"`
 	ID      string `json:"id"`
 	IsEnd   bool   `json:"end,omitempty"`
 	// RequestTime is when the start was requested, or 0 if that is unknown.
 	RequestTime Time `json:"request_time,omitempty"`
+	// Revision is 0 if it is unknown. Price is that attribute of the revision.
+	Revision int    `json:"revision,omitempty"`
+	Price    string `json:"price,omitempty"`
+	// EndTime is set only in a Replay.
+	EndTime Time `json:"end_time,omitempty"`
+}
+
+// Caption reports that the admin API has acknowledged a caption, whose text no other of its channel has.
+type Caption struct {
+	Channel string `json:"channel"`
+	Text    string `json:"text"`
 }
 
 // Fault reports the start of a fault, or its end.

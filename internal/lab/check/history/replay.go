@@ -8,9 +8,11 @@ type Replay struct {
 	Channel     string `json:"channel"`
 	BroadcastID string `json:"broadcast_id,omitempty"`
 	StartTime   Time   `json:"start_time,omitempty"`
-	// Cues has each revision. IsEnd reports that it ended early.
+	// Cues has each revision. IsEnd reports that the cue ended with it.
 	Cues  []Cue    `json:"cues,omitempty"`
 	Rung  string   `json:"rung,omitempty"`
 	IsGap bool     `json:"gap,omitempty"`
 	Parts []*Media `json:"parts,omitempty"`
+	// Captions has the text of each caption of an entry, as often as viewers get it.
+	Captions []string `json:"captions,omitempty"`
 }

@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"math"
 	"strconv"
 	"strings"
@@ -50,14 +52,18 @@ type Segment struct {
 // DateRange is one EXT-X-DATERANGE tag, with its dates as text.
 type DateRange struct {
 	ID, StartDate, EndDate string
+	// Attributes holds the others, by name.
+	Attributes map[string]string
 }
 
 // Playlist is a media playlist, or a multivariant playlist if it has VariantURIs.
 type Playlist struct {
 	VariantURIs []string
-	Segments    []Segment
-	DateRanges  []DateRange
-	IsEnded     bool
+	// SubtitlesURI is that of the last rendition of subtitles.
+	SubtitlesURI string
+	Segments     []Segment
+	DateRanges   []DateRange
+	IsEnded      bool
 	// CanSkip reports that the server offers delta updates.
 	CanSkip bool
 	// Update is set instead of Segments in the answer to _HLS_skip=NEXT that describes one part.
@@ -122,6 +128,10 @@ func (p *parser) parseLine(line string) (err error) {
 	switch tag, value, _ := strings.Cut(line, ":"); tag {
 	case "#EXT-X-STREAM-INF":
 		p.isVariantNext = true
+	case "#EXT-X-MEDIA":
+		if findAttribute(value, "TYPE") == "SUBTITLES" {
+			p.playlist.SubtitlesURI = findAttribute(value, "URI")
+		}
 	case "#EXT-X-MEDIA-SEQUENCE":
 		p.segment.Sequence, err = strconv.ParseUint(value, 10, 64)
 	case "#EXT-X-DISCONTINUITY-SEQUENCE":
@@ -155,9 +165,7 @@ func (p *parser) parseLine(line string) (err error) {
 	case "#EXT-X-VASELKA-NEXT-PART":
 		p.playlist.Update, err = parseUpdate(value)
 	case "#EXT-X-DATERANGE":
-		p.playlist.DateRanges = append(p.playlist.DateRanges, DateRange{
-			ID: findAttribute(value, "ID"), StartDate: findAttribute(value, "START-DATE"), EndDate: findAttribute(value, "END-DATE"),
-		})
+		p.playlist.DateRanges = append(p.playlist.DateRanges, parseDateRange(value))
 	case "#EXT-X-ENDLIST":
 		p.playlist.IsEnded = true
 	default:
@@ -166,6 +174,15 @@ func (p *parser) parseLine(line string) (err error) {
 		}
 	}
 	return err
+}
+
+func parseDateRange(list string) DateRange {
+	attributes := maps.Collect(splitAttributes(list))
+	dateRange := DateRange{attributes["ID"], attributes["START-DATE"], attributes["END-DATE"], attributes}
+	for _, name := range []string{"ID", "START-DATE", "END-DATE"} {
+		delete(attributes, name)
+	}
+	return dateRange
 }
 
 func parseUpdate(attributes string) (*Update, error) {
@@ -189,20 +206,30 @@ func (p *parser) addURI(uri string) {
 
 // findAttribute returns a value from an attribute list without its quotes, or "" if it is absent.
 func findAttribute(list, name string) string {
-	for list != "" {
-		key, rest, _ := strings.Cut(list, "=")
-		var value string
-		if quoted, isQuoted := strings.CutPrefix(rest, `"`); isQuoted {
-			value, rest, _ = strings.Cut(quoted, `"`)
-			list = strings.TrimPrefix(rest, ",")
-		} else {
-			value, list, _ = strings.Cut(rest, ",")
-		}
+	for key, value := range splitAttributes(list) {
 		if key == name {
 			return value
 		}
 	}
 	return ""
+}
+
+func splitAttributes(list string) iter.Seq2[string, string] {
+	return func(yield func(name, value string) bool) {
+		for list != "" {
+			key, rest, _ := strings.Cut(list, "=")
+			var value string
+			if quoted, isQuoted := strings.CutPrefix(rest, `"`); isQuoted {
+				value, rest, _ = strings.Cut(quoted, `"`)
+				list = strings.TrimPrefix(rest, ",")
+			} else {
+				value, list, _ = strings.Cut(rest, ",")
+			}
+			if !yield(key, value) {
+				return
+			}
+		}
+	}
 }
 
 func parseSeconds(text string) (time.Duration, error) {

@@ -5,7 +5,6 @@ package replayaudit
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -94,13 +93,22 @@ func (a Auditor) auditChannel(ctx context.Context, channel admin.ArchivedChannel
 	for _, broadcast := range broadcasts {
 		replay := history.Replay{Channel: channel.Name, BroadcastID: broadcast.ID, StartTime: history.Time(broadcast.StartDate.UnixMicro())}
 		for _, cue := range broadcast.Cues {
-			replay.Cues = append(replay.Cues, history.Cue{Channel: channel.Name, ID: cue.ID, IsEnd: cue.EndReason != ""})
+			replay.Cues = append(replay.Cues, history.Cue{
+				Channel: channel.Name, ID: cue.ID, IsEnd: cue.EndReason != "" && cue.EndReason != "updated",
+				Revision: cue.Revision, Price: cue.Attributes["price"], EndTime: history.Time(cue.EndDate.UnixMicro()),
+			})
+		}
+		baseURL := fmt.Sprintf("%s/replay/%s/%s/", a.Cluster.PlaybackURL, currentName, broadcast.ID)
+		if len(broadcast.Rungs) > 0 {
+			if replay.Captions, err = fetchCaptions(ctx, baseURL); err != nil {
+				return fmt.Errorf("read the captions of broadcast %s of channel %s: %w", broadcast.ID, channel.Name, err)
+			}
 		}
 		a.Recorder.Record(history.Event{Replay: new(replay)})
 		for _, rung := range broadcast.Rungs {
 			group.Go(func() error {
 				replay := history.Replay{Channel: replay.Channel, BroadcastID: replay.BroadcastID, StartTime: replay.StartTime, Rung: rung}
-				return a.auditRung(ctx, fmt.Sprintf("%s/replay/%s/%s/", a.Cluster.PlaybackURL, currentName, broadcast.ID), replay)
+				return a.auditRung(ctx, baseURL, replay)
 			})
 		}
 		if err := group.Wait(); err != nil {
@@ -159,7 +167,7 @@ func (a Auditor) auditRung(ctx context.Context, baseURL string, replay history.R
 	return nil
 }
 
-// fetchParts splits a segment into its parts, each of which is a moof box and an mdat box.
+// fetchParts splits a segment into its parts, each of which ends with an mdat box.
 func fetchParts(ctx context.Context, playlistURL *url.URL, uri string) (parts []*history.Media, err error) {
 	location, err := playlistURL.Parse(uri)
 	if err != nil {
@@ -169,10 +177,11 @@ func fetchParts(ctx context.Context, playlistURL *url.URL, uri string) (parts []
 	for len(data) > 0 && err == nil {
 		const boxHeaderSize = 8
 		size := 0
-		for range 2 {
+		for isComplete := false; !isComplete; {
 			if size+boxHeaderSize > len(data) {
-				return nil, errors.New(location.String() + " has a truncated box")
+				return nil, fmt.Errorf("%s has a truncated box: its last %d bytes start with %.16q", location, len(data), data)
 			}
+			isComplete = string(data[size+4:size+boxHeaderSize]) == "mdat"
 			size = min(size+max(int(binary.BigEndian.Uint32(data[size:])), boxHeaderSize), len(data))
 		}
 		parts, data = append(parts, encoder.DescribeMedia(data[:size])), data[size:]

@@ -99,14 +99,15 @@ func (r *fieldReader) listFields(message []byte) iter.Seq[field] {
 	}
 }
 
-// findField returns the zero value if message has no field with that number.
-func (r *fieldReader) findField(message []byte, number protowire.Number) field {
+// findField returns the last field with that number, as Protocol Buffers do, or the zero value. It reads all of message, so that a
+// truncated one fails.
+func (r *fieldReader) findField(message []byte, number protowire.Number) (found field) {
 	for entry := range r.listFields(message) {
 		if entry.number == number {
-			return entry
+			found = entry
 		}
 	}
-	return field{}
+	return found
 }
 
 // fieldReader reads varints and length-prefixed strings, and returns zero values after a failure.

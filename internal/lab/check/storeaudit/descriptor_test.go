@@ -34,3 +34,11 @@ func FuzzParseDescriptor(f *testing.F) {
 		require.LessOrEqual(t, len(parsed.parts)+len(parsed.rungNames), len(data)+2)
 	})
 }
+
+func TestFieldIsFoundOnlyAfterTheWholeMessageIsRead(t *testing.T) {
+	var fields fieldReader
+	require.EqualValues(t, 7, fields.findField([]byte("\x08\x05\x08\x07"), 1).value)
+	require.False(t, fields.hasFailed)
+	fields.findField([]byte("\x08\x05\x12\x09truncate"), 1)
+	require.True(t, fields.hasFailed)
+}

@@ -77,15 +77,28 @@ func (j *injection) restartWithKey(key admin.IssuedKey) {
 	j.host.RestartSession(config)
 }
 
-// postCues posts a cue each second, and records those that the API acknowledges.
+// postCues posts a cue, two bids for it and a caption each second, and records those that the API acknowledges.
 func (j *injection) postCues(ctx context.Context, duration time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	for number := 0; ctx.Err() == nil; number++ {
-		_ = j.postCue(ctx, admin.CreateCueRequest{ID: fmt.Sprintf("fault-%d-%d", j.id, number)}) // A refusal promises nothing.
+		if id := fmt.Sprintf("fault-%d-%d", j.id, number); j.postCue(ctx, admin.CreateCueRequest{ID: id}) == nil { // A refusal promises nothing.
+			j.postBidsAndCaption(ctx, id)
+		}
 		wait.Sleep(ctx, time.Second)
 	}
 	return nil
+}
+
+func (j *injection) postBidsAndCaption(ctx context.Context, cueID string) {
+	for _, price := range []string{"$20", "$21"} {
+		if cue, err := j.Cluster.Admin.UpdateCue(ctx, j.channel, cueID, admin.CueAttributes{"price": price}); err == nil {
+			j.Recorder.Record(history.Event{Cue: &history.Cue{Channel: j.channel, ID: cueID, Revision: cue.Revision, Price: price}})
+		}
+	}
+	if _, err := j.Cluster.Admin.CreateCaption(ctx, j.channel, admin.CreateCaptionRequest{Text: cueID}); err == nil {
+		j.Recorder.Record(history.Event{Caption: &history.Caption{Channel: j.channel, Text: cueID}})
+	}
 }
 
 func (j *injection) postCue(ctx context.Context, request admin.CreateCueRequest) error {
