@@ -150,6 +150,23 @@ func TestRegionIsDrainedAndResumed(t *testing.T) {
 	waitForRegion(t, native, func(region string) bool { return region == homeRegion })
 }
 
+//ci:cores 3
+func TestResumeEndsTheDrainOfAnIngestNodeWithAHost(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, configureRegions(2, 1))
+	rtmp, _ := startRTMPShow(t, cluster, "rtmp")
+	rtmp.WaitForParts(t, 1)
+	waitForHomeRegion(t, cluster, "the RTMP host", func(region admin.Region) bool { return len(region.FixedHosts) == 1 })
+	runRegionCommand(t, cluster, "drain", homeRegion)
+	waitForHomeRegion(t, cluster, "the drain of all but the ingest node", func(region admin.Region) bool { return region.NodeCount == 1 })
+
+	runRegionCommand(t, cluster, "resume", homeRegion)
+	require.NoError(t, cluster.FindNode("ingest-1").WaitUntilHealthy(t.Context()))
+	resumed, _ := startRTMPShow(t, cluster, "resumed")
+	resumed.WaitForParts(t, 1)
+	waitForHomeRegion(t, cluster, "both hosts", func(region admin.Region) bool { return len(region.FixedHosts) == 2 })
+}
+
 func logInterruption(t *testing.T, event string, current *harness.RecordedChannel, startIndex int) ([]harness.RecordedPart, time.Duration) {
 	parts := current.ListParts()[startIndex:]
 	interval, gapDuration := harness.MeasureInterruption(parts)

@@ -202,7 +202,7 @@ func (s *whipSession) recordProgress(publisher *native.Publisher) {
 }
 
 func (s *Server) buildWHIPReport(session *whipSession) whipReport {
-	report := whipReport{IsDraining: s.drainContext.Err() != nil, AudienceToken: session.audienceToken, IsStandby: session.host.isStandby.Load()}
+	report := whipReport{IsDraining: s.getDrainContext().Err() != nil, AudienceToken: session.audienceToken, IsStandby: session.host.isStandby.Load()}
 	if commit := session.commit.Load(); commit != nil {
 		report.BroadcastID = commit.broadcastID.String()
 		report.IsLive = time.Since(commit.time) < liveTimeout && time.Since(*session.frameTime.Load()) < liveTimeout

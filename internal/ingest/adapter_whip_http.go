@@ -71,7 +71,7 @@ func (s *Server) answerWHIPRequest(ctx context.Context, stream *adapterConn, req
 	case isReport:
 		session.reportTime.Store(new(time.Now()))
 		return buildJSONResponse(s.buildWHIPReport(session))
-	case request.Method == http.MethodGet && id == "" && (s.CheckIsolation() != nil || s.drainContext.Err() != nil):
+	case request.Method == http.MethodGet && id == "" && (s.CheckIsolation() != nil || s.getDrainContext().Err() != nil):
 		return buildTextResponse(http.StatusServiceUnavailable, "unavailable: the node accepts no hosts")
 	case request.Method == http.MethodGet:
 		return buildResponse(http.StatusNoContent, "", http.Header{})

@@ -85,7 +85,7 @@ func (s *Server) checkCredentials(ctx context.Context, remote client, presented 
 		return err
 	case remote.lacksRequiredTLS:
 		return native.NewRefusal(native.ReasonUnauthorized, "the node requires TLS")
-	case s.drainContext.Err() != nil:
+	case s.getDrainContext().Err() != nil:
 		return fmt.Errorf("node %q is draining", s.Self.Name)
 	case s.CheckIsolation() != nil:
 		return cmp.Or[error](s.CheckIsolation(), errIsolated)

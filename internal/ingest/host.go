@@ -79,7 +79,7 @@ func (s *Server) publishHost(ctx context.Context, h *host) (err error) {
 	h.backlog = backlogReader{liveTime: h.openTime, pauses: &s.pauses}
 	h.nextEndSequence = s.startEndSequenceRead(ctx, h.encoder.channel, h.openTime)
 	if h.requestReconnect != nil {
-		defer context.AfterFunc(s.drainContext, h.requestReconnect)()
+		defer context.AfterFunc(s.getDrainContext(), h.requestReconnect)()
 	}
 	s.hosts.Store(h, nil)
 	defer s.hosts.Delete(h)

@@ -101,7 +101,7 @@ func (h nativeHandler) ServeEncoder(ctx context.Context, encoder *native.Encoder
 	// The encoder fails over by itself, so each of its attempts gets the next origin, and a drain can disconnect it.
 	proxyTo := func(nodes []topology.Node, offset int) error {
 		target := nodes[(hello.Attempt-1+uint64(offset))%uint64(len(nodes))]
-		return encoder.Proxy(s.drainContext, native.Peer{Address: target.PeerAddress, IsDistant: target.Region != s.Self.Region}, s.PeerDialer)
+		return encoder.Proxy(s.getDrainContext(), native.Peer{Address: target.PeerAddress, IsDistant: target.Region != s.Self.Region}, s.PeerDialer)
 	}
 	err := proxyTo(origins, 0)
 	if err == nil {

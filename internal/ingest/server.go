@@ -69,9 +69,13 @@ type Server struct {
 	endReportCount atomic.Int64
 	// These map the ID of a WHIP session to its *whipSession, and afterwards to the *native.Refusal that ended it.
 	whipSessions, whipRefusals sync.Map
-	// drainContext ends when the node must take no more hosts.
-	drainContext context.Context
-	startDrain   context.CancelFunc
+	drain                      atomic.Pointer[drainSignal]
+}
+
+// drainSignal has a context that ends when the node must take no more hosts.
+type drainSignal struct {
+	ctx   context.Context
+	start context.CancelFunc
 }
 
 // NewServer returns a Server that has no connections.
@@ -82,13 +86,21 @@ func NewServer(config Config) *Server {
 	}
 	s := &Server{Config: config, sockets: socketBudget{logger: config.Logger, maxBitrate: cmp.Or(config.MaxChannelBitrate, packager.DefaultMaxBitrate)}}
 	s.pauses.sampleTime = time.Now()
-	s.drainContext, s.startDrain = context.WithCancel(context.Background())
+	s.ResetDrain()
 	return s
 }
 
 // StartDrain closes the listener, so that new hosts try their next address, and asks the connected hosts to reconnect
 // if their protocol has such a request. It disconnects no host.
-func (s *Server) StartDrain() { s.startDrain() }
+func (s *Server) StartDrain() { s.drain.Load().start() }
+
+// ResetDrain undoes StartDrain. The caller then passes a new listener to AcceptHosts.
+func (s *Server) ResetDrain() {
+	ctx, start := context.WithCancel(context.Background())
+	s.drain.Store(&drainSignal{ctx, start})
+}
+
+func (s *Server) getDrainContext() context.Context { return s.drain.Load().ctx }
 
 // HostCount returns the number of authenticated connections.
 func (s *Server) HostCount() int { return s.sockets.countAuthenticated() }
@@ -100,8 +112,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	if s.Origin == nil {
 		go s.measureDistances(ctx)
 	}
-	defer context.AfterFunc(s.drainContext, func() { _ = listener.Close() })()
-	wire.AcceptSockets(ctx, drainingListener{listener, ctx, s.drainContext, s.awaitsReportRequest}, s.Logger, func(ctx context.Context, socket net.Conn) {
+	s.AcceptHosts(ctx, listener)
+}
+
+// AcceptHosts is Serve for a further listener.
+func (s *Server) AcceptHosts(ctx context.Context, listener net.Listener) {
+	drain := s.drain.Load()
+	defer context.AfterFunc(drain.ctx, func() { _ = listener.Close() })()
+	awaitsConnection := func() bool { return s.drain.Load() == drain && s.awaitsReportRequest() }
+	wire.AcceptSockets(ctx, drainingListener{listener, ctx, drain.ctx, awaitsConnection}, s.Logger, func(ctx context.Context, socket net.Conn) {
 		defer socket.Close()
 		defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 		slot := s.sockets.add(socket.RemoteAddr(), func() { _ = socket.Close() })

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"runtime"
 	"slices"
 	"time"
@@ -95,6 +96,12 @@ func (r *ingestRole) setUp(node *Node) error {
 		waitUntil(ctx, func() bool { return server.HostCount() == 0 && r.transcoders.IsIdle() })
 		server.WaitForSessionEndReports(ctx)
 	})
+	node.undoDrain = func(ctx context.Context) {
+		// The draining listener may hold the port for a moment longer.
+		if server.ResetDrain(); waitUntil(ctx, func() bool { return node.reopenIngestPort() == nil }) {
+			go server.AcceptHosts(node.ctx, r.port.listener)
+		}
+	}
 	return r.setUpSRT(node, server)
 }
 
@@ -178,6 +185,8 @@ type ingestPort struct {
 	isTLSRequired   bool
 	allowsCleartext bool
 	maxChannelMbps  uint16
+	// listener is the newest one, which a drain of the region may have closed.
+	listener net.Listener
 }
 
 func (p *ingestPort) addFlags(flags *pflag.FlagSet, role topology.Role) {
@@ -209,9 +218,10 @@ func (p *ingestPort) addServer(node *Node, config ingest.Config) (*ingest.Server
 	config.Self, config.Directory, config.PeerDialer = node.self, node.directory, node.peerDialer
 	config.IsTLSRequired, config.MaxChannelBitrate, config.Logger = p.requiresTLS(), int(p.maxChannelMbps)*1e6, node.logger
 	// An encoder would wait in the accept queue for the whole drain of a region, instead of trying its next address.
-	node.closeIngestPort = func() { _ = listener.Close() }
+	p.listener = listener
+	node.closeIngestPort = func() { _ = p.listener.Close() }
 	node.reopenIngestPort = func() (err error) {
-		listener, err = node.listen("ingest-listen", p.listen)
+		p.listener, err = node.listen("ingest-listen", p.listen)
 		return err
 	}
 	server := ingest.NewServer(config)
@@ -219,7 +229,7 @@ func (p *ingestPort) addServer(node *Node, config ingest.Config) (*ingest.Server
 	node.addTask(func(ctx context.Context) {
 		// Placement needs the directory, so encoders wait in the accept queue until the node is ready.
 		if waitUntil(ctx, node.isReady.Load) {
-			server.Serve(ctx, listener)
+			server.Serve(ctx, p.listener)
 		}
 	})
 	return server, nil

@@ -86,6 +86,10 @@ type Node struct {
 	// closeIngestPort and reopenIngestPort are nil, or enclose the wait for the end of that drain.
 	closeIngestPort  func()
 	reopenIngestPort func() error
+	// isRegionDrained is set together with regionDrains.
+	isRegionDrained func() bool
+	// undoDrain, if it is set, reverses the role's drain steps when the region is resumed before they have ended.
+	undoDrain func(context.Context)
 
 	isAwaitingRegion atomic.Bool
 
@@ -259,12 +263,8 @@ func (n *Node) runRegistered(ctx context.Context) {
 		n.isReady.Store(true)
 		n.logger.Info("node is ready")
 	}
-	select {
-	case <-ctx.Done():
-	case <-n.regionDrains:
-	}
-	if n.ctx.Err() == nil {
-		n.drain(registration)
+	for n.waitForDrainRequest(ctx); n.ctx.Err() == nil && !n.drain(ctx, registration); n.waitForDrainRequest(ctx) {
+		n.resumeAfterDrain(ctx, registration)
 	}
 	deregister()
 	<-deregistered
@@ -276,7 +276,8 @@ func (n *Node) hasSeenOwnRegistration() bool {
 	return n.self.Role == topology.RoleEdge || n.self.Role == topology.RoleIngest || listed.BootID == n.self.BootID
 }
 
-func (n *Node) drain(registration *metadata.Registration) {
+// drain returns false if the node must continue, because its region was resumed first. runContext ends with a signal to exit.
+func (n *Node) drain(runContext context.Context, registration *metadata.Registration) (isDrained bool) {
 	n.logger.Info("node is draining")
 	n.isDraining.Store(true)
 	startedAt := time.Now()
@@ -291,8 +292,8 @@ func (n *Node) drain(registration *metadata.Registration) {
 		}
 	}
 	waitUntil(ctx, func() bool { return time.Since(startedAt) >= n.config.drainDelay })
-	for _, step := range n.localDrainSteps {
-		step(ctx)
+	if !n.runLocalDrainSteps(ctx, runContext) {
+		return false
 	}
 	_ = n.httpServer.Drain(ctx) // The only error is the timeout, which is logged below.
 	isTimedOut := ctx.Err() != nil
@@ -302,6 +303,7 @@ func (n *Node) drain(registration *metadata.Registration) {
 		n.logger.Warn("the node stays listed as down until it returns or is removed", "error", err)
 	}
 	n.logger.Info("node has drained", "duration_seconds", time.Since(startedAt).Seconds(), "timed_out", isTimedOut)
+	return true
 }
 
 // waitUntil polls condition, and reports whether it became true before ctx ended.

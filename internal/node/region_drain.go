@@ -46,7 +46,45 @@ func (n *Node) watchDrainedRegions() {
 			}
 		}
 	})
-	n.regionDrains = drained
+	n.regionDrains, n.isRegionDrained = drained, isDrained
+}
+
+// waitForDrainRequest returns when ctx ends or the node's region is drained.
+func (n *Node) waitForDrainRequest(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.regionDrains:
+			if n.isRegionDrained() {
+				return
+			}
+		}
+	}
+}
+
+// runLocalDrainSteps returns false if it has interrupted them because the region was resumed. They can take hours on an ingest node.
+func (n *Node) runLocalDrainSteps(ctx, runContext context.Context) (isComplete bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	isResumed := make(chan bool, 1)
+	go func() {
+		defer cancel()
+		isResumed <- waitUntil(ctx, func() bool { return n.undoDrain != nil && runContext.Err() == nil && !n.isRegionDrained() })
+	}()
+	for _, step := range n.localDrainSteps {
+		step(ctx)
+	}
+	cancel()
+	return !<-isResumed
+}
+
+func (n *Node) resumeAfterDrain(ctx context.Context, registration *metadata.Registration) {
+	n.undoDrain(ctx)
+	n.isDraining.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = registration.MarkResumed(ctx) // The registration keeps trying.
+	n.logger.Info("the node's region was resumed, so its drain has ended")
 }
 
 // waitForRegion keeps the ingest port closed until isDrained returns false.

@@ -97,9 +97,14 @@ func (r *Registration) MarkDrained(ctx context.Context) error {
 }
 
 // MarkDraining publishes that the node must receive no more work. After an error, Run keeps trying.
-func (r *Registration) MarkDraining(ctx context.Context) error {
+func (r *Registration) MarkDraining(ctx context.Context) error { return r.setDraining(ctx, true) }
+
+// MarkResumed undoes MarkDraining. After an error, Run keeps trying.
+func (r *Registration) MarkResumed(ctx context.Context) error { return r.setDraining(ctx, false) }
+
+func (r *Registration) setDraining(ctx context.Context, isDraining bool) error {
 	r.mutex.Lock()
-	r.node.IsDraining, r.isWritten = true, false
+	r.node.IsDraining, r.isWritten = isDraining, false
 	r.mutex.Unlock()
 	return r.refresh(ctx)
 }
