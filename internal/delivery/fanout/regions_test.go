@@ -145,3 +145,24 @@ func TestEdgesTakeTheThirdRegionWithoutTheirRelays(t *testing.T) {
 		s.requireEdgesStayCurrent()
 	})
 }
+
+func TestRelaysAskTheRegionOfAnUnreachableWriter(t *testing.T) {
+	for writerIndex := range 9 {
+		s := startThreeRegions(t, 1, writerIndex)
+		countBarriers := func() (count int) {
+			for _, origin := range s.listNodes(topology.RoleOrigin) {
+				if origin != s.writer && origin.tree.self.Region == s.writer.tree.self.Region {
+					count += origin.receivedBarrierCount
+				}
+			}
+			return count
+		}
+		s.writer.pausedUntil = time.Hour
+		s.runFor(time.Second)
+		for range 4 { // The writer acts on referrals that are at most 600 ms apart.
+			previousCount := countBarriers()
+			s.runFor(500 * time.Millisecond)
+			require.Greater(t, countBarriers(), previousCount, "writerIndex=%d", writerIndex)
+		}
+	}
+}

@@ -236,7 +236,7 @@ func (t *tree) handleMoved(now time.Duration, state *channel, sender *parent, st
 		t.unsubscribeUpstream(state)
 	}
 	if writer := referral.Writer; writer != state.search.writerHint {
-		state.search.writerHint = writer
+		state.search.writerHint, state.search.lastWriter = writer, writer
 		t.probeAt(now, state)
 		t.prepareDirectSubscriptions(now, state, sender, referral)
 	}
@@ -309,6 +309,9 @@ func (t *tree) adoptParent(now time.Duration, state *channel, passed passedProbe
 		t.unsubscribeUpstream(state)
 	}
 	route.isInOtherRegion = route.parent.isRelay() && t.isInOtherRegion(route.parent.node)
+	if !route.parent.isRelay() {
+		state.search.lastWriter = route.parent.node.Name
+	}
 	route.isDetour = route.parent.isRelay() && t.self.Role == topology.RoleRelay
 	if route.parent == passed.sender {
 		state.upstream.pathRoundTrip = passed.upstreamRoundTrip

@@ -37,6 +37,8 @@ type search struct {
 	// lastProbed is the node whose failure makes the next probe due at once.
 	lastProbed *parent
 	writerHint string
+	// lastWriter is the origin that was last adopted as the parent, or named in a referral.
+	lastWriter string
 	avoidUntil map[string]time.Duration
 }
 
@@ -166,6 +168,16 @@ func (t *tree) listCandidates(now time.Duration, state *channel, role topology.R
 	})
 }
 
+// skipLastWriter gives the writer's region another first candidate. Only that region's other origins tell the writer that it is unreachable,
+// and their referrals lead back to it.
+func (t *tree) skipLastWriter(state *channel, candidates []topology.Node) []topology.Node {
+	if t.self.Region == "" || len(candidates) == 1 {
+		return candidates
+	}
+	candidates = slices.DeleteFunc(candidates, func(node topology.Node) bool { return node.Name == state.search.lastWriter })
+	return topology.InterleaveZones(candidates, func(node topology.Node) string { return node.Region })
+}
+
 // selectCandidate returns the next of the first few candidates other than the parent, or none.
 func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.Role, cursor *int) []topology.Node {
 	candidates := slices.DeleteFunc(t.listCandidates(now, state, role), func(node topology.Node) bool {
@@ -179,6 +191,7 @@ func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.
 	}
 	candidateCount := minCandidateCount + int(max(now-state.route.outageStart(), 0)/candidateGrowthInterval)
 	if role == topology.RoleOrigin {
+		candidates = t.skipLastWriter(state, candidates)
 		candidateCount = max(candidateCount, countRegions(candidates))
 	}
 	index := *cursor % candidateCount
