@@ -124,7 +124,7 @@ func (c *channel) handleHandover(request *Message) {
 		c.startTakeover(CauseAbandoned)
 	}
 	if c.isDistant() {
-		c.takeover.acceptRequest(request.Sender)
+		c.takeover.acceptRequest(request)
 	}
 	c.advance()
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"vaselka/internal/media"
@@ -115,6 +116,12 @@ func (t MessageType) Lane() Lane {
 	}
 }
 
+// IsReversible reports whether a node that cannot connect to another region sends this type on a connection from there. These types tell a
+// writer of the fault, and complete its handover. The others must fail, because they show whether an encoder can be forwarded.
+func (t MessageType) IsReversible() bool {
+	return slices.Contains([]MessageType{TypeRegionLeaseGrant, TypeSeal, TypeList, TypeFetch, TypeFetchTail, TypePlaylistQuery}, t)
+}
+
 // Status is the outcome of a request.
 type Status uint8
 
@@ -172,10 +179,12 @@ type Message struct {
 	// ReplyAddress is the sender's peer address, in TypePing. A node that has started without etcd knows no other.
 	ReplyAddress string
 	GrantAge     time.Duration
-	// IsRegionUnfit reports, in TypeRegionLeaseGrant, that the sender's region cannot carry a show.
+	// IsRegionUnfit reports, in TypeRegionLeaseGrant and TypeHandover, that the sender's region cannot carry a show.
 	IsRegionUnfit bool
 	// IsDiskLagging accompanies Health, and reports that one write of the sender's after another is slow.
 	IsDiskLagging bool
+	// IsReversed is set by the receiver's Environment if the message arrived on a connection that the receiver had opened. It is not encoded.
+	IsReversed bool
 }
 
 // visitFields defines the encoding of everything but Type and the record's payload.

@@ -8,9 +8,9 @@ import (
 	"vaselka/internal/cluster/topology"
 )
 
-// A region is fit to carry a show if it has origins on copyCount machines that answer, do not drain, and can store a payload. Each origin
-// judges its own region, and sends the verdict with its grants. Placement, drains, moves and the routing of encoders all use this verdict.
-// See journal/bugs/loss-605-region-cannot-carry-its-shows.md.
+// A region is fit to carry a show if it has origins on copyCount machines that answer, do not drain, and can store a payload, and if another region
+// can connect to it. Each origin judges its own region, and sends the verdict with its grants. Placement, drains, moves and the routing
+// of encoders all use this verdict. See journal/bugs/loss-605-region-cannot-carry-its-shows.md.
 
 // unfitnessDelay outlasts the replacement of a reset connection, and the time in which a region's origins learn of each other's drain.
 const unfitnessDelay = 2 * probeInterval
@@ -42,9 +42,23 @@ func (n *Node) canStoreShows() bool {
 	return false
 }
 
+// isUnreachable reports whether other regions answer, and none has been able to connect to this node for longer than a link takes to recover.
+// Their viewers cannot get its shows either.
+func (n *Node) isUnreachable() (isUnreachable bool) {
+	for _, a := range n.regionLeases.arbiters {
+		if n.isSilentArbiter(a) {
+			continue
+		}
+		if isUnreachable = a.reversedSince != 0 && a.answeredAt-a.reversedSince > ProgressTimeout+failureTimeout; !isUnreachable {
+			break
+		}
+	}
+	return isUnreachable
+}
+
 func (n *Node) updateRegionFitness() {
 	f := &n.regionFitness
-	if len(n.regionLeases.arbiters) == 0 || n.canStoreShows() {
+	if len(n.regionLeases.arbiters) == 0 || n.canStoreShows() && !n.isUnreachable() {
 		f.unfitSince = 0
 	} else {
 		f.unfitSince = cmp.Or(f.unfitSince, n.readClock())

@@ -59,7 +59,7 @@ func (c *channel) sendRegionHandover() {
 	n, h := c.node, &c.regionHandover
 	if c.isHandingOverToRegion() && n.readClock()-h.sentAt >= probeInterval-TickInterval/2 {
 		h.sentAt = n.readClock()
-		n.send(h.successor.Name, &Message{Type: TypeHandover, Key: c.state.key(c.name), ViewerCount: c.roundViewerCount()})
+		n.send(h.successor.Name, &Message{Type: TypeHandover, Key: c.state.key(c.name), ViewerCount: c.roundViewerCount(), IsRegionUnfit: n.isRegionUnfit()})
 	}
 }
 
@@ -105,11 +105,14 @@ func (t *takeover) delegate() {
 
 // acceptRequest records a TypeHandover from another region. Only the writer's own makes the query unnecessary, because any other sender may
 // be cut off from a writer that works.
-func (t *takeover) acceptRequest(sender Member) {
-	if !sender.isSameProcess(t.channel.state.Members[0]) {
+func (t *takeover) acceptRequest(request *Message) {
+	if !request.Sender.isSameProcess(t.channel.state.Members[0]) {
 		t.delegatedAt = t.node.readClock()
 	} else if t.reports == nil {
 		t.cause, t.isWriterUnavailable = CauseHandover, true
+		if request.IsRegionUnfit { // The writer may be unable to receive a query, but gets the seal on its own connection.
+			t.reachedAt = t.node.readClock()
+		}
 	}
 }
 

@@ -43,6 +43,8 @@ type regionArbiter struct {
 	grantedAt, answeredAt time.Duration
 	roundTrip             time.Duration
 	revokedEpoch          uint64
+	// reversedSince is the first of the consecutive replies that had IsReversed, or 0.
+	reversedSince time.Duration
 }
 
 // regionLeases is a node's side as a writer.
@@ -140,6 +142,11 @@ func (n *Node) handleRegionLeaseGrant(message *Message) {
 	a, now := n.regionLeases.arbitersByMember[message.Sender], n.readClock()
 	if a == nil || message.TargetBootID != n.self.BootID { // A grant for an earlier process has a time on another clock.
 		return
+	}
+	if !message.IsReversed {
+		a.reversedSince = 0
+	} else if a.reversedSince == 0 || n.isSilentArbiter(a) {
+		a.reversedSince = now
 	}
 	n.regionLeases.answeredAt, a.isRegionUnfit = now, message.IsRegionUnfit
 	a.health, a.answeredAt, a.roundTrip, a.revokedEpoch = message.Health, now, now-message.Probe.SentAt, max(a.revokedEpoch, message.Index)

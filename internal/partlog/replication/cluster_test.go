@@ -41,6 +41,8 @@ type cluster struct {
 	listen       func(testing.TB) net.Listener
 	dial         func(context.Context, string) (net.Conn, error)
 	readBootTime func() time.Duration
+	// isBlocked, if it is set, reports whether a node's connections to a peer address time out.
+	isBlocked func(from topology.Node, address string) bool
 }
 
 // origin is one run of a node. It is its service's Sink.
@@ -49,6 +51,7 @@ type origin struct {
 	node          topology.Node
 	dataDirectory string
 	stop          func()
+	deregister    func()
 	channels      *metadata.Channels
 
 	mutex   sync.Mutex
@@ -100,9 +103,19 @@ func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin 
 	node.PeerAddress, node.BootID = listener.Addr().String(), rand.Uint64()
 	client, logger := c.etcd.NewClient(c.t), slog.New(slog.DiscardHandler)
 	directory, broadcasts, channels := metadata.NewDirectory(client), replication.NewBroadcasts(client), metadata.NewChannels(client)
+	dial := c.dial
+	if c.isBlocked != nil {
+		dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if c.isBlocked(node, address) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return c.dial(ctx, address)
+		}
+	}
 	service, err := replication.New(replication.Config{
 		Self: node, Directory: directory, States: replication.NewStates(client), Broadcasts: broadcasts, Channels: channels,
-		Dialer: wire.Dialer{TLSConfig: c.etcd.TLSConfig, DialSocket: c.dial}, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger, ReadBootTime: c.readBootTime,
+		Dialer: wire.Dialer{TLSConfig: c.etcd.TLSConfig, DialSocket: dial}, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger, ReadBootTime: c.readBootTime,
 	})
 	require.NoError(c.t, err)
 	o := &origin{channels: channels,
@@ -111,13 +124,18 @@ func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin 
 	}
 	server := wire.NewServer(c.etcd.TLSConfig, logger)
 	service.RegisterServices(server)
+	registrationContext, deregister := context.WithCancel(context.Background())
+	o.deregister = deregister
 	o.stop = metadatatest.RunInBackground(c.t, func(ctx context.Context) {
 		var tasks sync.WaitGroup
 		tasks.Go(func() { server.Serve(ctx, listener) })
 		tasks.Go(func() { directory.Run(ctx) })
 		tasks.Go(func() { broadcasts.Run(ctx) })
 		tasks.Go(func() { channels.Run(ctx) })
-		tasks.Go(func() { metadata.NewRegistration(client, node).Run(ctx) })
+		tasks.Go(func() {
+			defer context.AfterFunc(ctx, deregister)()
+			metadata.NewRegistration(client, node).Run(registrationContext)
+		})
 		service.Run(ctx, o, func(*replication.Writer) {})
 		tasks.Wait()
 	})

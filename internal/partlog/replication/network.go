@@ -15,8 +15,8 @@ import (
 
 const serviceName = "log"
 
-// Messages flow from the dialler to the listener, and only heartbeats flow back. Their absence replaces a connection
-// after a partition, sooner than TCP's retransmission backoff would resume it.
+// Messages flow from the dialler to the listener, and heartbeats flow back. Their absence replaces a connection after a partition,
+// sooner than TCP's retransmission backoff would resume it. Reversible messages flow back too while the listener's own connection fails.
 var (
 	dialOptions   = wire.Options{SilenceTimeout: 1500 * time.Millisecond, HeartbeatInterval: time.Second}
 	listenOptions = wire.Options{SilenceTimeout: 10 * time.Second, HeartbeatInterval: 400 * time.Millisecond}
@@ -30,6 +30,9 @@ type peerLinks struct {
 	// isUsed marks the lanes that have sent since the last check for idle ones.
 	isUsed  [partlog.LaneCount]bool
 	heardAt time.Time
+	// inbound is the control lane that the origin has opened, or nil. failedAt is the last failure of this node's own.
+	inbound  *wire.Conn
+	failedAt time.Time
 }
 
 // RegisterServices adds the log's service to the node's peer port.
@@ -50,7 +53,7 @@ func (s *Service) RegisterServices(server *wire.Server) {
 			if batch = append(batch, message); !conn.HasBufferedMessage() {
 				messages := batch
 				batch = nil
-				s.run(func() { s.receiveMessages(messages) })
+				s.run(func() { s.receiveMessages(messages, conn) })
 			}
 			return nil
 		})
@@ -58,11 +61,13 @@ func (s *Service) RegisterServices(server *wire.Server) {
 	})
 }
 
-func (s *Service) receiveMessages(messages []*partlog.Message) {
+func (s *Service) receiveMessages(messages []*partlog.Message, conn *wire.Conn) {
 	now := time.Now()
 	for _, message := range messages {
 		if links := s.links[message.Sender.Name]; links != nil {
-			links.heardAt = now
+			if links.heardAt = now; message.Type.Lane() == partlog.LaneControl {
+				links.inbound = conn
+			}
 		}
 		if sender := message.Sender; message.ReplyAddress != "" && len(s.origins) == 0 && s.links[sender.Name] == nil {
 			s.links[sender.Name] = &peerLinks{node: topology.Node{Name: sender.Name, BootID: sender.BootID, PeerAddress: message.ReplyAddress}, heardAt: now}
@@ -118,26 +123,45 @@ func (s *Service) closeIdleLinks() {
 func (s *Service) sendToPeer(links *peerLinks, message *partlog.Message) {
 	lane := message.Type.Lane()
 	if links.lanes[lane] == nil {
-		links.lanes[lane] = s.newLink(links.node, lane)
+		links.lanes[lane] = s.newLink(links, lane)
 	}
 	links.isUsed[lane] = true
 	fields, payload := message.Marshal()
+	isFailing := links.inbound != nil && links.node.Region != s.config.Self.Region && time.Since(links.failedAt) < 2*dialOptions.SilenceTimeout
+	if isFailing && message.Type.IsReversible() {
+		_ = links.inbound.Send(wire.MessageType(message.Type), fields) // The protocol repeats a lost message.
+	}
 	link := links.lanes[lane]
 	if link.Queue(wire.MessageType(message.Type), fields, payload); !slices.Contains(s.unflushedLinks, link) {
 		s.unflushedLinks = append(s.unflushedLinks, link)
 	}
 }
 
-func (s *Service) newLink(origin topology.Node, lane partlog.Lane) *wire.Link {
+func (s *Service) newLink(links *peerLinks, lane partlog.Lane) *wire.Link {
+	origin := links.node
 	return &wire.Link{
 		Address: origin.PeerAddress, Service: serviceName, Dialer: s.config.Dialer, Options: dialOptions,
-		OnMessage: func(wire.Message) {},
+		OnMessage: func(received wire.Message) {
+			message, err := partlog.UnmarshalMessage(partlog.MessageType(received.Type), received.Body)
+			if err == nil && message.Type.IsReversible() && message.Sender.Name == origin.Name {
+				message.IsReversed = true
+				s.post(func() {
+					links.heardAt = time.Now()
+					s.node.Receive(message)
+				})
+			}
+		},
 		OnFailure: func(err error) {
 			s.metrics.linkFailures.Inc()
 			s.config.Logger.Debug("log connection failed", "peer", origin.Name, "lane", lane, "error", err)
 			// The node judges a silence itself, with timeouts that allow for an overload.
-			if lane == partlog.LaneControl && !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, context.DeadlineExceeded) {
-				s.post(func() { s.node.ObserveDisconnection(origin.Name) })
+			isSilence := errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded)
+			if lane == partlog.LaneControl {
+				s.post(func() {
+					if links.failedAt = time.Now(); !isSilence {
+						s.node.ObserveDisconnection(origin.Name)
+					}
+				})
 			}
 		},
 	}
