@@ -44,6 +44,8 @@ region, whose origins forwarded it with a dial timeout of 300 ms: two handshakes
 - In the first drain, the RTMP show had 3.2 s between parts and 2 s of gaps. Its ingest node listed the other regions' origins in rendezvous order, whereas the broadcast went to the nearest
   region, and the new writer waited only 1.5 s. Ingest nodes now measure which region is nearest, and a writer waits longer for an encoder from another region. The two changes were measured only together.
 
+[Which regions can carry a show](bugs/loss-605-region-cannot-carry-its-shows.md) now limits all of these moves, and an ingest node's drain [can be undone](bugs/hang-604-region-leases-stop-healthy-shows.md).
+
 ## What remains
 
 - A move to a distant region pauses for the handshakes with it. Opening that connection before the handover would save two round trips.
