@@ -13,9 +13,10 @@ after a power loss. The live window must not grow, and no commit may wait.
 | Stores keep their files until an archiver confirms | On paper. A file mixes all channels, so one unconfirmed channel retains three copies of everything. Files also hold uncommitted records, and the log state that tells them apart forgets old generations. Without recycled files, each sync needs a journal commit, which delays commits. |
 | The writer's window grows while archivers are away | On paper. It lengthens every takeover's history and repair, and an ended broadcast's window is released anyway. |
 | Origins upload to the store | On paper. Every origin would need the store's credentials, and still a spool for its outages. |
-| **The writer runs an archiver's recorder into a spool, and an archiver collects the files** | Built. It reads only what was listed, reuses the assembler and the spool's format, and changes nothing in the log. |
+| The writer polls its window, and runs an archiver's recorder into a spool | Built first (e70ce452). It lost what left the window early: [LOSS-603](bugs/loss-603-unmarked-holes-in-recordings.md). |
+| **The origin holds each committed record until it is reported, or in a spool from which an archiver collects it** | Built. It sits between the log and the fan-out tree, shares the payloads with the window, and reuses the spool's format. |
 
-The price is that such a segment has one copy. Losing it takes the writer's disk and both archivers at once, and it is then a marked gap.
+While no archiver is connected, the origin copies each file to one other origin, in another zone if there is one. Archivers that only lag get no such copy, which would add to an overload.
 
 ## Decisions
 
@@ -23,18 +24,20 @@ The price is that such a segment has one copy. Losing it takes the writer's disk
 the ranges of record indexes that it has spooled or uploaded. The report is stateless, so a new writer needs no handover. It also covers a case that was not asked for: with both archivers'
 spools full, the origin keeps the rest, and the gap is filled later.
 
-**7 s.** A healthy archiver needs up to 3 s for a chunk, 1 s for its upload and 1 s for the report. A lost timeline leaves 17 s, of which the origin needs some to fetch payloads from
-the stores. A false alarm costs one write, since a recording takes each segment once.
+**7 s.** A healthy archiver needs up to 3 s for a chunk, 1 s for its upload and 1 s for the report. The delay only chooses between memory and the disk: the record's
+age counts, and a writer's end changes nothing. A false alarm costs one write, since a recording takes each segment once.
 
 **A marker file says that the cluster records.** Origins have no `--archive-url`, and after a stop of all nodes no archiver is registered. A flag would make the safe behaviour
-optional. Without the marker, a cluster that never records would write every channel a fourth time. An origin with an empty disk keeps nothing until it has met an archiver.
+optional. Without the marker, a cluster that never records would write every channel a fourth time. An origin with an empty disk asks three others for their markers.
 
-**A barrier names the channel.** The writer's window can start with the records of a deleted channel of the same name. The recorder gets only the records between the first sequence
-number of a barrier's answer and the window's end before that barrier.
+**A restarted origin offers the last 9 s on its disk.** A crash takes the memory, and a lost region's successor may be gone when it returns. The origin holds only their headers, and reads the
+payloads if no archiver reports them. A store's last record does not show its own commit, so an archiver takes it only once the recording shows that its timeline was lost there.
 
-**One archiver collects a channel.** With alternate chunks in two spools, each would wait 20 s for the other before it marked a gap.
+**One archiver at a time collects a channel.** With alternate chunks in two spools, each would wait 20 s for the other before it marked a gap. The primary comes first, and any other after 5 s without progress.
 
 ## Evidence
+
+The measurements on running clusters are of the first design.
 
 In virtual time, archivers start 5 s to 10 minutes after a power loss, or an hour after the show's end: no segment is missing, and none is marked as missing in between.
 With the timeout raised to 7,000 s, those tests fail. While archivers report, also with a hanging store, the origin's spool gets no request.

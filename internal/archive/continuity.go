@@ -212,3 +212,22 @@ func (r *Recording) modifySegments(ctx context.Context, firstNumber, endNumber u
 	})
 	return err
 }
+
+// AcceptsUnproven reports whether a segment with Descriptor.IsUnproven may be appended. It may if its timeline was lost there, because
+// no other record then has its index. isDecided is false while the recording does not show that.
+func (r *Recording) AcceptsUnproven(ctx context.Context, offered Descriptor) (isAccepted, isDecided bool, _ error) {
+	if r.IsExpired || r.GetEndSequence() == 0 {
+		return false, true, nil
+	}
+	for later, err := range r.selectSegments(ctx, func(s span) bool { return s.endSequence > offered.Sequence+1 }) {
+		if err != nil {
+			return false, false, err
+		} else if !later.isPlaceholder() {
+			return later.Timeline != offered.Timeline && !offered.IsEnd, true, nil
+		}
+	}
+	if r.endRecord.timeline != 0 {
+		return r.endRecord.timeline != offered.Timeline && !offered.IsEnd, true, nil
+	}
+	return r.EndReason == EndInterrupted, r.IsEnded, nil
+}

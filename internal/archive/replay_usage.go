@@ -110,6 +110,12 @@ func (a *Archive) AddReplayUsage(ctx context.Context, channelID uint64, counters
 	return nil
 }
 
+// HasReplayCounter reports whether the store has all of a counter that it will ever take.
+func (a *Archive) HasReplayCounter(ctx context.Context, counter status.ReplayCounter) (bool, error) {
+	month, _, err := a.readReplayMonth(ctx, getReplayUsagePrefix(counter.ChannelID)+counter.StartDate.UTC().Format(monthLayout))
+	return err == nil && !month.addCounter(counter), err
+}
+
 // ListReplayUsage returns, in any order, the hours of the months that overlap [startDate, endDate), where a zero date is no limit.
 // With ErrDamaged, it returns those of the other months.
 func (a *Archive) ListReplayUsage(ctx context.Context, channelID uint64, startDate, endDate time.Time) (hours []*ReplayHour, damageErr error) {

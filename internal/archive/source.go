@@ -25,15 +25,17 @@ type SourceSegment struct {
 	PreviousEnd media.TimelineEnd
 	// IsMediaLost reports that the archiver could not get or keep the payloads.
 	IsMediaLost bool
+	// IsUnproven reports that the last records are from one store's disk, and may never have been committed.
+	IsUnproven bool
 }
 
 // Descriptor has what decides whether a recording needs a SourceSegment.
 type Descriptor struct {
-	Timeline                   media.TimelineID
-	Sequence, PreviousSequence uint64
-	FirstIndex, RecordCount    uint64
-	PreviousEnd                media.TimelineEnd
-	IsMediaLost, IsEnd         bool
+	Timeline                       media.TimelineID
+	Sequence, PreviousSequence     uint64
+	FirstIndex, RecordCount        uint64
+	PreviousEnd                    media.TimelineEnd
+	IsMediaLost, IsUnproven, IsEnd bool
 }
 
 // Describe returns the segment's Descriptor.
@@ -42,7 +44,7 @@ func (s SourceSegment) Describe() Descriptor {
 	return Descriptor{
 		Timeline: first.Timeline, Sequence: first.Sequence, PreviousSequence: s.PreviousSequence, FirstIndex: first.Index,
 		RecordCount: uint64(len(s.Records)), IsMediaLost: s.IsMediaLost, IsEnd: first.Kind == media.KindEnd,
-		PreviousEnd: cmp.Or(first.PreviousEnd, s.PreviousEnd),
+		PreviousEnd: cmp.Or(first.PreviousEnd, s.PreviousEnd), IsUnproven: s.IsUnproven,
 	}
 }
 

@@ -49,6 +49,8 @@ func (h *Header) VisitFields(f *codec.Fields) {
 	f.Message(30, h.PreviousEnd.VisitFields)
 	codec.Bounded(f, 31, &h.ViewerCount, math.MaxInt32)
 	f.Bool(32, &h.HasViewerCount)
+	codec.Uint(f, 33, &h.ChannelID)
+	codec.Uint(f, 34, &h.UnrecordedRungs)
 	f.Unknown(&h.unknownFields)
 	if f.IsDecoding() {
 		if err := h.checkPartCount(); err != nil {

@@ -114,6 +114,9 @@ type Header struct {
 	// ViewerCount is the edges' count when part 0 was appended, if HasViewerCount is set.
 	ViewerCount    int
 	HasViewerCount bool
+	// ChannelID and UnrecordedRungs are set in part 0, so that a stored segment can be recorded without the channel's state.
+	ChannelID       uint64
+	UnrecordedRungs RungSet
 	// PreviousEnd is set in part 0 once the log has proven where the broadcast's previous timeline ends.
 	PreviousEnd TimelineEnd
 	// ResumeState is the packager's own encoding of the encoder session and the next frame that it expects.

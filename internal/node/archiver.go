@@ -115,6 +115,8 @@ func (n *Node) addOriginSpool(limitMiB uint32, config archiver.OriginSpoolConfig
 	}
 	config.Files, config.MeasureLimit, config.MeasureFreeSize = directory.files, directory.measureLimit, directory.measureFreeSize
 	config.IsDraining, config.Logger, config.Registerer = n.isDraining.Load, n.logger, n.registry
+	config.Self, config.Dialer = n.self, n.peerDialer
+	config.ListOrigins = func() []topology.Node { return n.directory.ListNodes(topology.RoleOrigin) }
 	spool := archiver.NewOriginSpool(n.ctx, config)
 	spool.RegisterServices(n.peerServer)
 	n.addTask(spool.Run)

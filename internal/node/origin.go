@@ -79,6 +79,7 @@ func (r *originRole) setUp(node *Node) error {
 	if err != nil {
 		return err
 	}
+	spool.RecoverTails(logs.ListStoredTails(archiver.RecoveredDuration))
 	if acceptsHosts {
 		hosts, err := r.port.addServer(node, ingest.Config{Channels: channels, Origin: broadcasts, RecordRefusal: broadcasts.RecordRefusal})
 		if err != nil {

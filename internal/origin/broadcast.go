@@ -75,6 +75,8 @@ type broadcast struct {
 	streamKeyID string
 	// isKeyUnconfirmed reports that a new timeline has only etcd's streamKeyID, which a lost record may still correct.
 	isKeyUnconfirmed bool
+	// unrecordedRungs follows the channel's settings, and outlasts its deletion.
+	unrecordedRungs media.RungSet
 	// source is the newest one that the writer has been given.
 	source media.Source
 	// uncommitted is in log order. Its first appendedCount records are in the writer.
@@ -319,7 +321,7 @@ func (b *broadcast) appendRecords(readyTime time.Time) {
 			b.progressTime = readyTime
 		}
 		if output.Record.Part == 0 {
-			output.Record.ViewerCount, output.Record.HasViewerCount = min(b.audience.getWatched().ViewerCount, math.MaxInt32), true
+			b.describeForRecording(&output.Record.Header)
 		}
 		output.Record.IsHeldByCluster = readyTime.Add(-output.Record.SourceDelay).Before(b.clusterDelayEndTime)
 		if output.Record.HostSession = b.hostSession; len(b.uncommitted) == 0 {

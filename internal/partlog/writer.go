@@ -162,7 +162,7 @@ func (w *Writer) Append(record *media.Record) {
 	}
 	w.events.setEvents(&record.Header, &w.channel.state, w.node.environment.WallTime)
 	if record.Part == 0 {
-		record.BroadcastID, record.PreviousEnd = w.channel.state.BroadcastID(), w.history.previousEnd
+		record.ChannelID, record.BroadcastID, record.PreviousEnd = w.ChannelID, w.channel.state.BroadcastID(), w.history.previousEnd
 	}
 	if record.Kind == media.KindEnd {
 		record.EndReason = string(w.endReason)

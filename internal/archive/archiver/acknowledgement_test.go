@@ -74,6 +74,29 @@ func TestWritersThatChangeOftenWhileArchiversAreAwayLoseNothing(t *testing.T) {
 	}
 }
 
+func TestNewOriginRecordsWhileArchiversAreAwayAndItsSpoolOutlastsItsDisk(t *testing.T) {
+	runClusterWithOrigins(t, []string{originName, "new"}, func(c *testCluster, origins []*testOrigin) {
+		origins[0].start(1 << 30)
+		c.startNodes(c.nodes...)
+		c.broadcastFor(10 * time.Second)
+		c.killArchivers()
+		c.broadcastFor(time.Second)
+		origins[1].startProcess(origins[1].files, 1<<30)
+		c.broadcastFor(2 * time.Second)
+		origins[0].stopWriter()
+		origins[1].startWriter()
+		c.broadcastFor(time.Minute)
+		c.endBroadcast()
+		origins[1].stopWriter()
+		origins[1].spool.Drain(c.t.Context())
+		origins[1].kill()
+		c.releaseChannel()
+		c.startNodes(c.nodes...)
+		time.Sleep(2 * time.Minute)
+		c.requireNoMissingSegment()
+	})
+}
+
 func TestOriginDrainEndsWithTheReportAndSpoolsNothing(t *testing.T) {
 	runClusterWithOrigins(t, []string{"predecessor", originName}, func(c *testCluster, origins []*testOrigin) {
 		origins[1].startProcess(origins[1].files, 1<<30)
@@ -237,7 +260,7 @@ func TestUnreadableFileCostsOnlyItsSegmentsUntilItCanBeRead(t *testing.T) {
 			require.NotEmpty(t, missing)
 			require.LessOrEqual(t, len(missing), len(damaged.segments))
 			files.unreadableKey.Store(nil)
-			time.Sleep(2 * readRetryInterval)
+			time.Sleep(2 * fileRetryInterval)
 			c.requireNoMissingSegment()
 		})
 	}

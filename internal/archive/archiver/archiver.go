@@ -129,7 +129,7 @@ func (a *Archiver) Run(ctx context.Context) {
 		a.enqueueChunk(entry)
 	}
 	a.loaded = nil
-	a.tasks.Go(func() { a.spool.retryUnreadableFiles(ctx, func(entry *spoolEntry) { a.enqueueChunk(entry) }) })
+	a.tasks.Go(func() { a.spool.retryDeferredFiles(ctx, func(entry *spoolEntry) { a.enqueueChunk(entry) }) })
 	a.tasks.Go(func() { (&janitor{Archiver: a, applied: map[uint64]archive.Channel{}}).run(ctx) })
 	a.updateAssigner()
 	a.tasks.Go(func() { a.followOrigins(ctx) })

@@ -50,7 +50,8 @@ func (c *chunk) measurePayloads() (size int) {
 // isContinuedBy reports whether next can be added to a chunk that has segments.
 func (c *chunk) isContinuedBy(next takenSegment) bool {
 	last := c.Segments[len(c.Segments)-1]
-	return next.id == c.getID() && next.Records[0].Sequence == last.Records[0].Sequence+1 && next.IsMediaLost == last.IsMediaLost
+	return next.id == c.getID() && next.Records[0].Sequence == last.Records[0].Sequence+1 && next.IsMediaLost == last.IsMediaLost &&
+		!next.IsUnproven && !last.IsUnproven
 }
 
 // isComplete depends only on the log, so two archivers cut the same chunks, whose objects have the same names.
@@ -96,6 +97,7 @@ func (c *chunk) visitFields(f *codec.Fields) {
 		f.Message(2, segment.Usage.VisitFields)
 		codec.Uint(f, 3, &segment.PreviousSequence)
 		f.Bool(4, &segment.IsMediaLost)
+		f.Bool(5, &segment.IsUnproven)
 		if f.IsDecoding() && len(segment.Records) == 0 {
 			f.Fail("a segment has no record")
 		}

@@ -60,8 +60,8 @@ func (m *spoolMessage) visitFields(f *codec.Fields) {
 	f.Bool(7, &m.isDraining)
 }
 
-func sendRequest(conn *wire.Conn, messageType wire.MessageType, request spoolMessage) (answer spoolMessage, payload []byte, err error) {
-	_ = conn.Send(messageType, codec.Marshal(nil, request.visitFields)) // Receive reports a failure.
+func sendRequest(conn *wire.Conn, messageType wire.MessageType, request spoolMessage, file ...[]byte) (answer spoolMessage, payload []byte, err error) {
+	_ = conn.Send(messageType, append([][]byte{codec.Marshal(nil, request.visitFields)}, file...)...) // Receive reports a failure.
 	received, err := conn.Receive()
 	if err == nil {
 		payload, err = codec.Unmarshal(received.Body, answer.visitFields)

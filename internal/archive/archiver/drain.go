@@ -38,6 +38,7 @@ func (a *Archiver) Drain(ctx context.Context) {
 }
 
 func waitUntil(ctx context.Context, condition func() bool) {
-	for !condition() && wait.Sleep(ctx, drainPollInterval) {
+	for !condition() && ctx.Err() == nil {
+		wait.Sleep(ctx, drainPollInterval)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"vaselka/internal/archive"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
+	"vaselka/internal/partlog/replication"
 )
 
 const (
@@ -57,6 +58,8 @@ type writtenChannel struct {
 	lastSequence uint64
 	// isWithdrawn reports that the writer has stopped, so that no further record or payload arrives.
 	isWithdrawn bool
+	// tail is nil unless the records are those of an earlier process, whose payloads are on the disk.
+	tail *replication.StoredTail
 	// isStoring reports that the result of takeDueSegments is being written.
 	isStoring bool
 	// segments is sorted by sequence number. covered has the records that need no further copy.
@@ -140,7 +143,7 @@ func (c *writtenChannel) takeDueSegments(now time.Time, isUrgent bool) (taken []
 			SourceSegment: archive.SourceSegment{Records: slices.Clone(records), PreviousSequence: segment.previousSequence},
 		}
 		continuesChunk := len(open.Segments) > 0 && open.isContinuedBy(result)
-		isOld := heldDuration >= spoolDelay || heldDuration >= historySpoolDelay && media.TicksToDuration(newerTicks) >= spoolDelay
+		isOld := heldDuration >= spoolDelay || c.tail == nil && heldDuration >= historySpoolDelay && media.TicksToDuration(newerTicks) >= spoolDelay
 		if !isOld && (!isUrgent || !c.isWithdrawn) && (!continuesChunk || !segment.isClosed) {
 			continue
 		}

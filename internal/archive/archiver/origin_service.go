@@ -35,15 +35,12 @@ func (s *OriginSpool) enqueueChunk(entry *spoolEntry) {
 	queue.entries = insertEntry(queue.entries, entry)
 }
 
-// RegisterServices adds the service that archivers call.
+// RegisterServices adds the services that archivers and origins call.
 func (s *OriginSpool) RegisterServices(server *wire.Server) {
+	server.Handle(peerServiceName, serviceOptions, s.servePeer)
 	server.Handle(serviceName, serviceOptions, func(conn *wire.Conn) {
 		ctx := context.Background()
-		if !s.hasArchivers.Swap(true) {
-			if err := s.Files.Put(ctx, markerKey); err != nil {
-				s.warn("after a restart, this origin spools nothing until an archiver has connected", "error", err)
-			}
-		}
+		s.writeMarker(ctx)
 		var fetched *spoolEntry
 		_ = conn.ReceiveAll(func(received wire.Message) (err error) { // The archiver connects again.
 			var request, answer spoolMessage
@@ -118,6 +115,7 @@ func (s *OriginSpool) dequeueChunk(conn *wire.Conn, entry *spoolEntry) (wasQueue
 	if queue == nil || !slices.Contains(queue.entries, entry) {
 		return false
 	}
+	s.removeUncopied(entry)
 	queue.collector, queue.progressAt = conn, time.Now()
 	if queue.entries = slices.DeleteFunc(queue.entries, func(other *spoolEntry) bool { return other == entry }); len(queue.entries) == 0 {
 		delete(s.queues, entry.id.ChannelID)

@@ -17,10 +17,12 @@ import (
 
 	"vaselka/internal/archive"
 	"vaselka/internal/archive/objectstore"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/wait"
+	"vaselka/internal/transport/wire"
 )
 
 const (
@@ -34,6 +36,10 @@ const (
 
 // OriginSpoolConfig holds the dependencies of an OriginSpool. No function blocks.
 type OriginSpoolConfig struct {
+	Self topology.Node
+	// ListOrigins and Dialer give access to the other origins' spools.
+	ListOrigins func() []topology.Node
+	Dialer      wire.Dialer
 	// Files, MeasureLimit and MeasureFreeSize are as Config.Spool, Config.MeasureSpoolLimit and Config.MeasureFreeSize.
 	Files           objectstore.Store
 	MeasureLimit    func(spooledSize int64) int64
@@ -53,18 +59,22 @@ type OriginSpoolConfig struct {
 // an archiver collects it. No commit waits for it. See journal/origin-spool.md.
 type OriginSpool struct {
 	OriginSpoolConfig
-	spool               spool
-	writeSlots          *semaphore.Weighted
-	hasArchivers        atomic.Bool
+	spool        spool
+	writeSlots   *semaphore.Weighted
+	hasArchivers atomic.Bool
+	// copyFailureCount counts the consecutive failures of copyToPeer.
+	copyFailureCount    atomic.Int64
 	droppedSegmentCount prometheus.Counter
 	warnings            rate.Sometimes
 
 	// mutex guards the other fields, and their elements.
 	mutex  sync.Mutex
 	queues map[uint64]*chunkQueue
-	// channels has an element for each channel ID of a name. Only the last can have a writer.
+	// channels has an element for each channel ID of a name, and one for its stored tail. Only the last can have a writer.
 	channels   map[string][]*writtenChannel
 	reportedAt time.Time
+	// uncopied has the entries of queues that this process has built, and that no other origin has.
+	uncopied []*spoolEntry
 }
 
 // NewOriginSpool loads the chunks of an earlier process.
@@ -108,7 +118,7 @@ func (s *OriginSpool) StartChannel(writer partlog.WriterInfo) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	written := s.findNewestChannel(writer.Channel)
-	if written == nil || written.channel.ID != writer.ChannelID {
+	if written == nil || written.channel.ID != writer.ChannelID || written.tail != nil {
 		written = &writtenChannel{name: writer.Channel, channel: channel}
 		s.channels[writer.Channel] = append(s.channels[writer.Channel], written)
 	}
@@ -163,15 +173,19 @@ func (s *OriginSpool) holdRecords(channelName string, records ...*media.Record) 
 func (s *OriginSpool) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { s.spool.retryUnreadableFiles(ctx, s.enqueueChunk) })
+	tasks.Go(func() { s.spool.retryDeferredFiles(ctx, s.enqueueChunk) })
+	tasks.Go(func() { s.askForMarker(ctx) })
+	tasks.Go(func() { s.copyChunks(ctx) })
 	for wait.Sleep(ctx, pollInterval) {
 		s.spoolDueSegments(ctx, &tasks, false)
 	}
 }
 
-// Drain returns when archivers have all that this origin no longer writes, when none is connected, or when ctx ends.
+// Drain returns when other nodes have all that this origin no longer writes, when none can take it, or when ctx ends.
 func (s *OriginSpool) Drain(ctx context.Context) {
 	waitUntil(ctx, func() bool { return !s.awaitsArchivers() })
+	s.Flush(ctx)
+	waitUntil(ctx, func() bool { return s.findUncopiedChunk() == nil || s.copyFailureCount.Load() >= maxPeerCount })
 }
 
 func (s *OriginSpool) awaitsArchivers() bool {
@@ -181,10 +195,10 @@ func (s *OriginSpool) awaitsArchivers() bool {
 	for _, channels := range s.channels {
 		isPending = isPending || channels[0].isWithdrawn
 	}
-	return isPending && time.Since(s.reportedAt) < reportTimeout
+	return isPending && s.isArchiverConnected()
 }
 
-// Flush spools all that is still in memory. Call it when the last writer has stopped.
+// Flush spools what is in memory of the channels whose writers have stopped. Call it when the last one has.
 func (s *OriginSpool) Flush(ctx context.Context) {
 	var tasks sync.WaitGroup
 	s.spoolDueSegments(ctx, &tasks, true)
@@ -202,9 +216,7 @@ func (s *OriginSpool) spoolDueSegments(ctx context.Context, tasks *sync.WaitGrou
 		}
 		if len(taken) > 0 {
 			tasks.Go(func() {
-				for _, built := range buildChunks(channel, taken) {
-					s.storeChunk(context.WithoutCancel(ctx), built)
-				}
+				s.storeSegments(context.WithoutCancel(ctx), channel, taken, written.tail)
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
 				written.isStoring = false
@@ -236,8 +248,6 @@ func (s *OriginSpool) takeDueSegments(written *writtenChannel, isUrgent bool) (c
 }
 
 func (s *OriginSpool) storeChunk(ctx context.Context, built *chunk) {
-	_ = s.writeSlots.Acquire(ctx, 1) // It fails only if ctx ends.
-	defer s.writeSlots.Release(1)
 	entry, err := s.spool.writeChunkOrHeaders(ctx, built)
 	if err != nil {
 		s.warn("segments that no archiver has reported were not spooled", "channel", built.Channel.Name, "error", err)
@@ -246,6 +256,9 @@ func (s *OriginSpool) storeChunk(ctx context.Context, built *chunk) {
 		s.droppedSegmentCount.Add(float64(len(built.Segments)))
 	}
 	if entry != nil {
+		s.mutex.Lock()
+		s.uncopied = append(s.uncopied, entry)
+		s.mutex.Unlock()
 		s.enqueueChunk(entry)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
+	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/memnet"
 	"vaselka/internal/transport/wire"
 )
@@ -31,6 +32,7 @@ type testOrigin struct {
 	// address is nil while the origin is stopped.
 	address       atomic.Pointer[string]
 	firstSequence uint64
+	tails         []replication.StoredTail
 	isDraining    atomic.Bool
 }
 
@@ -75,9 +77,11 @@ func (o *testOrigin) startProcess(files objectstore.Store, limit int64) {
 	spool := NewOriginSpool(ctx, OriginSpoolConfig{
 		Files: files, MeasureLimit: func(int64) int64 { return limit }, MeasureFreeSize: func() int64 { return 0 }, Sink: discardingSink{},
 		RequestPayload: func(string, *media.Header) {}, FindChannel: func(string) archive.Channel { return o.getChannel() },
+		Self: topology.Node{Name: o.name}, ListOrigins: o.listOrigins, Dialer: o.dialer,
 		IsDraining: o.isDraining.Load, Logger: slog.New(slog.DiscardHandler),
 	})
 	server, listener := wire.NewServer(o.dialer.TLSConfig, spool.Logger), memnet.Listen(o.t)
+	spool.RecoverTails(o.tails)
 	spool.RegisterServices(server)
 	o.spool, o.stop = spool, stop
 	o.address.Store(new(listener.Addr().String()))

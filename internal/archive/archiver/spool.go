@@ -25,8 +25,8 @@ const (
 	spoolPrefix = "spool/"
 	// minHeaderReserve is the least space beyond the limit for chunks without media. They take about 7 kB/s per channel.
 	minHeaderReserve = 16 << 20
-	// readRetryInterval is the time between two attempts to read a file whose disk has reported an error.
-	readRetryInterval = 30 * time.Second
+	// fileRetryInterval is the time between two attempts with a deferred file.
+	fileRetryInterval = 30 * time.Second
 )
 
 var errSpoolFull = errors.New("the spool is full")
@@ -42,8 +42,8 @@ type spool struct {
 	mediaSize, headerSize atomic.Int64
 
 	mutex sync.Mutex
-	// unreadableKeys name the files that have no entry, because their disk has reported an error.
-	unreadableKeys []string
+	// deferredKeys name the files that have no entry, because they could not be read or used yet.
+	deferredKeys []string
 }
 
 func (s *spool) getSize() int64 { return s.mediaSize.Load() + s.headerSize.Load() }
@@ -159,25 +159,35 @@ func (s *spool) rejectEntry(ctx context.Context, entry *spoolEntry, err error) {
 	s.rejectFile(ctx, entry.key, err)
 }
 
-// rejectFile deletes a corrupt file. After any other error, the file stays for retryUnreadableFiles.
+// rejectFile deletes a corrupt file. After any other error, the file stays for retryDeferredFiles.
 func (s *spool) rejectFile(ctx context.Context, key string, err error) {
 	if errors.Is(err, codec.ErrMalformed) || errors.Is(err, archive.ErrNotFound) {
 		s.onCorruption(err)
 		s.deleteFile(ctx, key)
 	} else if ctx.Err() == nil {
 		s.logger.Error("a file of the spool is skipped until it can be read", "key", key, "error", err)
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.unreadableKeys = append(s.unreadableKeys, key)
+		s.deferFile(key)
 	}
 }
 
-// retryUnreadableFiles passes each rejected file that has become readable to enqueue, until ctx ends.
-func (s *spool) retryUnreadableFiles(ctx context.Context, enqueue func(*spoolEntry)) {
-	for wait.Sleep(ctx, readRetryInterval) {
+// deferEntry leaves an entry that is in no queue to retryDeferredFiles.
+func (s *spool) deferEntry(entry *spoolEntry) {
+	s.addSize(entry, -1)
+	s.deferFile(entry.key)
+}
+
+func (s *spool) deferFile(key string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deferredKeys = append(s.deferredKeys, key)
+}
+
+// retryDeferredFiles passes each deferred file that can be read to enqueue, until ctx ends.
+func (s *spool) retryDeferredFiles(ctx context.Context, enqueue func(*spoolEntry)) {
+	for wait.Sleep(ctx, fileRetryInterval) {
 		s.mutex.Lock()
-		keys := s.unreadableKeys
-		s.unreadableKeys = nil
+		keys := s.deferredKeys
+		s.deferredKeys = nil
 		s.mutex.Unlock()
 		for _, entry := range s.loadFiles(ctx, keys) {
 			enqueue(entry)
@@ -192,7 +202,9 @@ func (s *spool) loadEntries(ctx context.Context) []*spoolEntry {
 	for file, err := range s.files.List(ctx, spoolPrefix, "") {
 		if err != nil {
 			s.logger.Error("some files of the spool are skipped until the next start", "error", err)
-		} else if strings.HasPrefix(path.Base(file.Key), objectstore.TemporaryPrefix) {
+			continue
+		}
+		if strings.HasPrefix(path.Base(file.Key), objectstore.TemporaryPrefix) {
 			s.deleteFile(ctx, file.Key)
 		} else {
 			keys = append(keys, file.Key)

@@ -88,7 +88,7 @@ func (a *Archiver) isSpooled(id archive.RecordingID, expected archive.Descriptor
 	defer a.mutex.Unlock()
 	return a.uploaders[id] != nil && slices.ContainsFunc(a.uploaders[id].queue, func(entry *spoolEntry) bool {
 		return slices.ContainsFunc(entry.segments, func(spooled archive.Descriptor) bool {
-			return spooled.Sequence == expected.Sequence && spooled.RecordCount >= expected.RecordCount && !spooled.IsMediaLost
+			return spooled.Sequence == expected.Sequence && spooled.RecordCount >= expected.RecordCount && !spooled.IsMediaLost && !spooled.IsUnproven
 		})
 	})
 }
@@ -162,6 +162,11 @@ func (u *uploader) advance(ctx context.Context, entry *spoolEntry, hasEnd bool) 
 	} else if needed == nil {
 		u.removeChunk(ctx, entry)
 		return time.Time{}, nil
+	}
+	if needed.IsUnproven {
+		if isAccepted, err := u.screenUnprovenChunk(ctx, entry); !isAccepted {
+			return time.Time{}, err
+		}
 	}
 	var delay time.Duration
 	offered := *needed

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -10,13 +11,20 @@ import (
 	"vaselka/internal/media"
 )
 
-// counterRetention is how long reports repeat a counter that has stopped growing. It outlasts the replacement of an archiver.
-const counterRetention = time.Minute
+const (
+	// counterCheckInterval is the time without growth after which a node looks for a counter in the store, and that between two looks.
+	// Its reports repeat the counter until the store has it.
+	counterCheckInterval = time.Minute
+	// maxCounterCount bounds the reports while no archiver runs. Beyond it, a counter that has stopped growing is dropped.
+	maxCounterCount = 1 << 14
+)
 
 // usageMeter counts the media that a node serves. It is safe for concurrent use.
 type usageMeter struct {
 	mutex    sync.Mutex
 	counters map[counterKey]status.ReplayCounter
+	// checkedAt is the start of the last removeStoredCounters.
+	checkedAt time.Time
 }
 
 type counterKey struct {
@@ -46,9 +54,36 @@ func (m *usageMeter) addSegment(channelID uint64, segment *archive.Segment, sent
 func (s *Service) FillReport(report *status.Report) {
 	s.usage.mutex.Lock()
 	defer s.usage.mutex.Unlock()
+	idle := map[counterKey]status.ReplayCounter{}
+	isCheckDue := time.Since(s.usage.checkedAt) >= counterCheckInterval
 	for key, counter := range s.usage.counters {
-		if report.ReplayCounters = append(report.ReplayCounters, counter); time.Since(counter.EndDate) > counterRetention {
+		if report.ReplayCounters = append(report.ReplayCounters, counter); time.Since(counter.EndDate) <= counterCheckInterval {
+			continue
+		} else if len(s.usage.counters) > maxCounterCount {
 			delete(s.usage.counters, key)
+		} else if isCheckDue {
+			idle[key] = counter
+		}
+	}
+	if len(idle) > 0 {
+		s.usage.checkedAt = time.Now()
+		go s.removeStoredCounters(idle)
+	}
+}
+
+// removeStoredCounters forgets those of counters that the store has, unless they have grown meanwhile.
+func (s *Service) removeStoredCounters(counters map[counterKey]status.ReplayCounter) {
+	ctx, cancel := context.WithTimeout(context.Background(), counterCheckInterval)
+	defer cancel()
+	for key, counter := range counters {
+		if isStored, _ := s.archive.HasReplayCounter(ctx, counter); isStored { // After an error, the next check reads it again.
+			s.usage.mutex.Lock()
+			if s.usage.counters[key] == counter {
+				delete(s.usage.counters, key)
+			}
+			s.usage.mutex.Unlock()
+		} else if ctx.Err() != nil {
+			return
 		}
 	}
 }

@@ -37,7 +37,7 @@ var policy = map[topology.Role]struct {
 	},
 	origin: {
 		metadata.Permissions{ReadTables: []string{"nodes/upstream", "regions", "channels", "floors", "cue-ids"}, WriteTables: []string{"broadcasts", "logs", "webhook-events"}},
-		services{"ingest": {origin}, "ingest-forward": {origin}, "end-sequence": {origin}, "log": {origin}},
+		services{"ingest": {origin}, "ingest-forward": {origin}, "end-sequence": {origin}, "log": {origin}, "origin-spool-peer": {origin}},
 	},
 	relay: {
 		metadata.Permissions{ReadTables: []string{"nodes", "regions", "roster/origin", "outputs"}},

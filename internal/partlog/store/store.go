@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -249,6 +250,13 @@ func (s *Store) addLocations(locations []location) {
 		retentions := added.file.retentions
 		retentions[added.key.Channel] = channelRetention{lastSequence: max(retentions[added.key.Channel].lastSequence, added.sequence)}
 	}
+}
+
+// ListKeys returns the generations that have entries, in any order.
+func (s *Store) ListKeys() []partlog.Key {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.locations))
 }
 
 // ListEntries returns a generation's entries in any order, without payloads, and one that is being compacted twice. It does no I/O.

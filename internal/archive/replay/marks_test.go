@@ -1,0 +1,55 @@
+package replay
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/archive/archivetest"
+)
+
+// startFixtureWithBatches records the batches in their order.
+func startFixtureWithBatches(t *testing.T, batches ...[]archive.SourceSegment) *fixture {
+	f := startFixture(t, "", newTestLog(t))
+	recording, err := f.archive.ReadOrCreateRecording(t.Context(), testID)
+	for _, segments := range batches {
+		require.NoError(t, err)
+		recording, _, err = recording.Append(t.Context(), archive.Batch{Segments: segments})
+	}
+	require.NoError(t, err)
+	return f
+}
+
+func TestFilledGapLeavesNothingInAFinalPlaylistOrAClip(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(5, true)
+	log.startTimeline()
+	log.appendSegments(3, true)
+	log.appendEnd()
+	all := archivetest.SplitIntoSegments(log.records)
+	unproven := slices.Clone(all[5:7])
+	all[7].PreviousEnd, unproven[0].PreviousEnd = unproven[0].PreviousEnd, all[7].PreviousEnd
+
+	growing := startFixtureWithBatches(t, all[:3], unproven, all[3:5], all[7:8]).fetchBody("144p.m3u8")
+	require.Positive(t, strings.Count(growing, "#EXT-X-GAP\n"))
+	require.Equal(t, strings.Count(growing, "#EXT-X-GAP\n"), strings.Count(growing, "#EXT-X-GAP\n#EXTINF:0.001,"))
+
+	filled := startFixtureWithBatches(t, all[:3], unproven, all[3:5], all[7:])
+	final := filled.fetchBody("144p.m3u8")
+	require.NotContains(t, final, "#EXT-X-GAP")
+	require.Equal(t, 8, strings.Count(final, "#EXTINF:1,"))
+	require.Len(t, filled.fetchBody("clip.mp4"), len(startFixtureWithBatches(t, all[:5], archivetest.SplitIntoSegments(log.records)[5:]).fetchBody("clip.mp4")))
+}
+
+func TestFinalPlaylistMarksAGapThatHasNoNumber(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(3, true)
+	log.appendEnd()
+	all := archivetest.SplitIntoSegments(log.records)
+	f := startFixtureWithBatches(t, all[:1], all[2:], archivetest.SplitIntoSegments(all[1].Records[:1]))
+	require.Contains(t, f.fetchBody("144p.m3u8"), "144p/1-45000.m4s\n#EXT-X-GAP\n#EXTINF:0.5,\n144p/gap-1-45000.m4s\n#EXTINF:1,\n144p/2.m4s\n")
+	require.NotEmpty(t, f.fetchBody("144p/gap-1-45000.m4s"))
+}

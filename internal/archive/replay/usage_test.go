@@ -1,0 +1,34 @@
+package replay
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/archive/archivetest"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/media"
+)
+
+func TestCounterIsReportedUntilTheStoreHasIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const channelID = 7
+		service := &Service{archive: archive.New(archivetest.NewMemoryStore())}
+		reportFor := func(duration time.Duration) (report status.Report) {
+			for range duration / status.ReportInterval {
+				time.Sleep(status.ReportInterval)
+				report = status.Report{}
+				service.FillReport(&report)
+			}
+			return report
+		}
+		service.usage.addSegment(channelID, &archive.Segment{Duration: media.Timescale}, 1, 1, time.Now())
+		counters := reportFor(time.Hour).ReplayCounters
+		require.Len(t, counters, 1)
+		require.NoError(t, service.archive.AddReplayUsage(t.Context(), channelID, counters, time.Now()))
+		require.Empty(t, reportFor(2*counterCheckInterval).ReplayCounters)
+	})
+}
