@@ -924,6 +924,7 @@ components:
         pathway_weights: { type: object, additionalProperties: { type: integer }, description: Only a recovery restores them }
         drained_regions: { type: array, items: { type: string }, description: Only a recovery restores them }
         store_identities: { type: object, additionalProperties: { type: string }, description: "The identity of each store of recordings, by the hash of its URL" }
+        authority_ids: { type: array, items: { type: string }, description: A cluster that trusts none of these CAs skips revoked_certificates }
         suspended_deleted_ids: { type: array, items: { type: string }, description: IDs of the channels that were suspended when they were deleted }
         revoked_admin_tokens: { type: array, items: { type: string }, description: "Names that no later restore creates; since version 3" }
         revoked_admin_token_hashes:
@@ -967,6 +968,7 @@ components:
         renamed_names: { type: array, items: { type: string }, description: Channels that were not restored because one of another name has their ID }
         suspended_names: { type: array, items: { type: string }, description: "Restored channels that were, or may have been, suspended after the backup" }
         drained_regions: { type: array, items: { type: string }, description: Regions that a recovery has left drained }
+        skipped_revocation_count: { type: integer, description: "Revoked certificates of another CA, which were not restored" }
         missing_outputs: { type: array, items: { $ref: "#/components/schemas/OmittedOutput" }, description: Outputs of the backup that must be added again }
     OmittedOutput:
       type: object

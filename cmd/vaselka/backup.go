@@ -61,6 +61,9 @@ func newRestoreCommand(options *adminOptions) *cobra.Command {
 			for _, name := range result.DrainedRegions {
 				fmt.Fprintf(output, "region %s is drained, as it was before the recovery; \"vaselka region resume %[1]s\" ends that\n", name)
 			}
+			if result.SkippedRevocationCount > 0 {
+				fmt.Fprintf(output, "%d revocations of certificates were not restored, because they are of another CA\n", result.SkippedRevocationCount)
+			}
 			if len(result.MissingOutputs) > 0 {
 				fmt.Fprintln(output, "A backup has no keys of outputs. Add these again with \"vaselka channel add-output\":\nCHANNEL\tID\tTARGET\tRUNG")
 			}

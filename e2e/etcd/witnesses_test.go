@@ -214,3 +214,24 @@ func TestOriginsThatAlreadyFollowEtcdBecomeWitnesses(t *testing.T) {
 	startNodes(t, control)
 	waitForWitnesses(t, cluster, func(names []string) bool { return len(names) == 3 })
 }
+
+func TestControlNodeThatTheOriginsDoNotKnowConfirmsChanges(t *testing.T) {
+	t.Parallel()
+	counts := harness.BuildControlOnlyCounts(3)
+	counts[topology.RoleOrigin] = 3
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: counts})
+	unknown := cluster.FindNode("control-3")
+	createWitnessedChannel(t, cluster, cluster.FindNode("origin-1"))
+	for _, origin := range cluster.ListNodes(topology.RoleOrigin) {
+		origin.Kill()
+		origin.Command = append(slices.DeleteFunc(origin.Command, func(argument string) bool { return strings.HasPrefix(argument, "--etcd=") }),
+			"--etcd="+cluster.FindNode("control-1").Address("etcd")+","+cluster.FindNode("control-2").Address("etcd"))
+		harness.StartAndWaitUntilHealthy(t, origin)
+	}
+	unknown.Kill()
+	harness.StartAndWaitUntilHealthy(t, unknown)
+	harness.WaitUntil(t, "a confirmed change through "+unknown.Name, func() bool {
+		_, err := admin.NewClient(cluster.AdminToken, unknown.URL).UpdateSettings(t.Context(), "confirmed", admin.SettingsPatch{IsPassThrough: new(true)})
+		return err == nil
+	})
+}

@@ -18,6 +18,7 @@ import (
 
 	"vaselka/internal/archive"
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/delivery/token"
@@ -50,6 +51,8 @@ type Config struct {
 	DefragmentEtcd func(context.Context) error
 	// VerifyChain returns an error unless the cluster's authority has issued a node certificate.
 	VerifyChain func([]*x509.Certificate) error
+	// Credentials are this node's. They are nil in tests without certificates.
+	Credentials *pki.Credentials
 	// EtcdMember is nil in tests that run etcd themselves.
 	EtcdMember EtcdMember
 	// Archive is nil if the cluster records nothing.
@@ -250,8 +253,9 @@ func (a *API) serveRoute(writer http.ResponseWriter, request *http.Request, rout
 	if _, hasNoBody := result.(noBody); admin.IsPending(err) && !hasNoBody {
 		statusCode = http.StatusAccepted
 	} else if err != nil {
-		// A name that was not found may be a secret in the wrong position.
-		_, loggedPath, _ = strings.Cut(route.pattern, " ")
+		if !admin.IsPending(err) { // A name that was not found may be a secret in the wrong position.
+			_, loggedPath, _ = strings.Cut(route.pattern, " ")
+		}
 		refusal, isRefusal := errors.AsType[*admin.Error](err)
 		if !isRefusal {
 			// Every other failure is one of etcd or of an origin, and ends when the cluster recovers.

@@ -67,6 +67,9 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	if backup.StoreIdentities, err = metadata.NewStoreIdentities(a.Channels.GetClient()).ReadAll(request.Context()); err != nil {
 		return admin.Backup{}, err
 	}
+	if a.Credentials != nil {
+		backup.AuthorityIDs = a.Credentials.ListAuthorityIDs()
+	}
 	if backup.RevokedCertificates, err = a.readRevocations(request.Context()); err != nil {
 		return admin.Backup{}, err
 	}
@@ -146,6 +149,10 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 			return admin.RestoreResult{}, err
 		}
 	}
+	skippedRevocationCount := 0
+	if a.isOfAnotherAuthority(backup) {
+		skippedRevocationCount, backup.RevokedCertificates = len(backup.RevokedCertificates), nil
+	}
 	if err := a.restoreRevocations(request.Context(), backup.RevokedCertificates); err != nil {
 		return admin.RestoreResult{}, err
 	}
@@ -179,6 +186,7 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	return admin.RestoreResult{
 		RestoredCount: len(backup.Channels) - len(outcome.ExistingNames) - len(outcome.RenamedNames), ExistingNames: append([]string{}, outcome.ExistingNames...),
 		RenamedNames: outcome.RenamedNames, SuspendedNames: outcome.SuspendedNames, DrainedRegions: drainedRegions, MissingOutputs: missingOutputs,
+		SkippedRevocationCount: skippedRevocationCount,
 	}, err
 }
 

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
@@ -54,6 +55,21 @@ func (a *API) revokeCertificate(request *http.Request, body admin.CertificateRev
 		return noBody{}, err
 	}
 	return noBody{}, a.waitForNodeCaches(request.Context(), revision, func(node admin.Node) bool { return !excludedNames[node.Name] })
+}
+
+// isOfAnotherAuthority reports whether the revocations of backup concern other certificates than this cluster's. An earlier release's
+// backup names no authority, and is taken for another's if it revokes the certificate that has been installed on this node.
+func (a *API) isOfAnotherAuthority(backup admin.Backup) bool {
+	if a.Credentials == nil {
+		return false
+	}
+	if len(backup.AuthorityIDs) > 0 {
+		return !slices.ContainsFunc(a.Credentials.ListAuthorityIDs(), func(id string) bool { return slices.Contains(backup.AuthorityIDs, id) })
+	}
+	own := pki.NewRevocation(a.Credentials.GetCertificate())
+	return slices.ContainsFunc(backup.RevokedCertificates, func(revocation pki.Revocation) bool {
+		return revocation.Identity == own.Identity && !own.NotBefore.After(revocation.NotBefore)
+	})
 }
 
 func (a *API) restoreRevocations(ctx context.Context, revocations []pki.Revocation) error {

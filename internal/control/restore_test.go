@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/transport/memnet"
 )
@@ -164,4 +166,36 @@ func TestBackupIsRefusedToCommandsThatDropFields(t *testing.T) {
 			assert.Equal(t, test.expectedStatus, response.Code, test)
 		}
 	})
+}
+
+func TestRestoreSkipsTheRevocationsOfAnotherAuthority(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, pki.WriteDirectory(directory, nil))
+	credentials, err := pki.OpenCredentials(pki.Identity{Role: topology.RoleControl}, func() pki.Files { return pki.GetRoleFiles(directory, topology.RoleControl) })
+	require.NoError(t, err)
+	own := pki.NewRevocation(credentials.GetCertificate())
+	edge := pki.Revocation{Identity: pki.Identity{Role: topology.RoleEdge}, NotBefore: own.NotBefore}
+	for name, test := range map[string]struct {
+		authorityIDs  []string
+		revocation    pki.Revocation
+		expectedCount int
+	}{
+		"same authority":                  {credentials.ListAuthorityIDs(), edge, 1},
+		"another authority":               {[]string{"other"}, edge, 0},
+		"unnamed authority":               {nil, edge, 1},
+		"unnamed, and revoking this node": {nil, own, 0},
+	} {
+		memnet.RunTest(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.Credentials = credentials
+			result, err := f.client.RestoreBackup(t.Context(), admin.Backup{Version: backupVersion, AuthorityIDs: test.authorityIDs, RevokedCertificates: []pki.Revocation{test.revocation}})
+			require.NoError(t, err)
+			backup, err := f.client.Backup(t.Context())
+			require.NoError(t, err)
+			assert.Len(t, backup.RevokedCertificates, test.expectedCount, name)
+			assert.Equal(t, 1-test.expectedCount, result.SkippedRevocationCount, name)
+			assert.Len(t, backup.AuthorityIDs, 1)
+		})
+	}
 }

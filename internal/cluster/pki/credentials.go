@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -88,6 +89,16 @@ func (c *Credentials) EncodePEM() (authorities, keyPair []byte, _ error) {
 	}
 	key, err := x509.MarshalPKCS8PrivateKey(own.PrivateKey)
 	return loaded.authorityPEM, append(keyPair, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), err
+}
+
+// ListAuthorityIDs returns the SHA-256 of the public key of each trusted authority, in hexadecimal.
+func (c *Credentials) ListAuthorityIDs() (ids []string) {
+	for block, rest := pem.Decode(c.loaded.Load().authorityPEM); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			ids = append(ids, fmt.Sprintf("%x", sha256.Sum256(authority.RawSubjectPublicKeyInfo)))
+		}
+	}
+	return ids
 }
 
 // GetCertificate returns the certificate that new connections present.

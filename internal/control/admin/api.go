@@ -208,6 +208,8 @@ type Backup struct {
 	// PathwayWeights has those that an operator has set.
 	PathwayWeights metadata.PathwayWeights `json:"pathway_weights,omitempty"`
 	DrainedRegions []string                `json:"drained_regions,omitempty"`
+	// AuthorityIDs identifies the authorities that the cluster trusted. RevokedCertificates says nothing about those of others.
+	AuthorityIDs []string `json:"authority_ids,omitempty"`
 	// SuspendedDeletedIDs has the IDs of the channels that were suspended when they were deleted.
 	SuspendedDeletedIDs []string `json:"suspended_deleted_ids,omitempty"`
 	// StoreIdentities is the content of metadata.StoreIdentities.
@@ -229,6 +231,8 @@ type RestoreResult struct {
 	SuspendedNames []string `json:"suspended_names,omitempty"`
 	// DrainedRegions lists the regions that a recovery has left drained.
 	DrainedRegions []string `json:"drained_regions,omitempty"`
+	// SkippedRevocationCount counts the revoked certificates that were not restored because another authority has issued them.
+	SkippedRevocationCount int `json:"skipped_revocation_count,omitempty"`
 	// MissingOutputs lists those of Backup.OmittedOutputs that their channels lack.
 	MissingOutputs []OmittedOutput `json:"missing_outputs,omitempty"`
 }

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -28,6 +31,40 @@ func (m *Member) ConfirmChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// Origins report only to the addresses that they have started with, which lack a member that was added or moved since.
+	confirmedByPeer := make(chan struct{}, len(m.config.Members))
+	if _, hasHeardAll := m.witnesses.listAvailable(); !hasHeardAll {
+		for name, address := range m.config.Members {
+			go func() {
+				path := confirmationPath + strconv.FormatUint(record.ClusterID, 10)
+				if name != m.config.Name && m.fetchFromPeer(ctx, address, path, func(io.Reader) error { return nil }) == nil {
+					confirmedByPeer <- struct{}{}
+				}
+			}()
+		}
+	}
+	return m.confirmRecord(ctx, record, confirmedByPeer)
+}
+
+// serveConfirmation is ConfirmChanges for another member of the same cluster, through the reports that this one gets.
+func (m *Member) serveConfirmation(writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), peerReadTimeout)
+	defer cancel()
+	record, err := m.readCurrentRecord(ctx)
+	if err == nil && request.URL.Path != confirmationPath+strconv.FormatUint(record.ClusterID, 10) {
+		err = errors.New("this member belongs to another cluster")
+	}
+	if err == nil {
+		err = m.confirmRecord(ctx, record, nil)
+	}
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+func (m *Member) confirmRecord(ctx context.Context, record witness.Record, confirmedByPeer <-chan struct{}) error {
 	for {
 		awaited, changed := m.witnesses.publishRecord(record)
 		if len(awaited) == 0 {
@@ -36,6 +73,8 @@ func (m *Member) ConfirmChanges(ctx context.Context) error {
 			return err
 		}
 		select {
+		case <-confirmedByPeer:
+			return nil
 		case <-changed:
 		case <-time.After(monitorInterval): // The set may have changed.
 		case <-ctx.Done():

@@ -21,8 +21,9 @@ const (
 	// These paths are served beside etcd's own paths on the Raft listener, also before etcd has started.
 	statusPath = "/vaselka/status"
 	copyPath   = "/vaselka/copy"
-	// withdrawalPath is followed by a cluster ID.
-	withdrawalPath = "/vaselka/withdraw/"
+	// withdrawalPath and confirmationPath are followed by a cluster ID.
+	confirmationPath = "/vaselka/confirm/"
+	withdrawalPath   = "/vaselka/withdraw/"
 	// quorumQuery makes the answer wait for a linearizable read.
 	quorumQuery = "quorum"
 	// statusTimeout covers a handshake and a linearizable read between regions that are 250 ms apart.

@@ -1,0 +1,15 @@
+# HANG-609: A restore applied another CA's revocations, and disconnected the cluster that it recovered
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** A standby site with its own, older certificates restored production's backup. Its control nodes were revoked for good, before any channel was written.
+
+**Cause.** A revocation has an identity and a date, and no issuer. `node revoke` verifies the issuer, and the restore did not.
+
+**Fix.** A backup names the CAs that its cluster trusted. A cluster that trusts none of them skips the revocations, and says so. An earlier backup names none, and is taken for another CA's if it would revoke the restoring node.
+
+**Rejected.** An issuer in each revocation. While a CA or an intermediate is replaced, revoking a node would no longer revoke its earlier certificates.
+
+**Remains.** An earlier release's backup of another CA, which revokes no control node, is still applied. Those nodes need new certificates.
+
+**Test.** `TestRestoreSkipsTheRevocationsOfAnotherAuthority`.

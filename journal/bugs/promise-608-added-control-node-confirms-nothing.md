@@ -1,0 +1,13 @@
+# PROMISE-608: A control node at a new address was healthy, but confirmed no change
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** After a control node was added or moved, each change through it took 5 s and got 202, until the origins restarted. The pending deletion was logged without its channel's name.
+
+**Cause.** Witnesses report only to the addresses of their `--etcd`, and a member confirmed only from the reports that it got itself.
+
+**Fix.** A member that has not heard every witness also asks the other members to confirm. Their confirmation starts after the change, so it covers it. A pending request is logged with its path.
+
+**Remains.** As etcd's leader, such a member replaces no witness until the origins have restarted (by reading).
+
+**Test.** `TestControlNodeThatTheOriginsDoNotKnowConfirmsChanges`.
