@@ -25,8 +25,11 @@ type liveClock struct {
 	offset time.Duration
 	// sourceDelay is the share of offset that the playlist attributes to the time from capture to ingest.
 	sourceDelay time.Duration
-	// upstreamDelay is the share that the edge attributes to the time from the writer to itself.
-	upstreamDelay time.Duration
+	// upstreamShare is the share that edges have attributed to the time from the writer to themselves, and that no sample has
+	// removed. Behind a CDN, successive playlists come from edges with different delays.
+	upstreamShare time.Duration
+	// upstreamDelay counts towards the latency. It is the largest recently reported delay, but at most upstreamShare.
+	upstreamDelay, upstreamExpiryTime time.Duration
 	// A discontinuity may change the encoder's clock, so parts before epochStart keep previousOffset.
 	epochStart     Position
 	previousOffset time.Duration
@@ -41,8 +44,10 @@ type liveClock struct {
 	windowSampleCount int
 }
 
-// addSample records that playlist, which lists a new part, arrived at now. It returns that part's lag.
-func (c *liveClock) addSample(now time.Duration, playlist *Playlist) time.Duration {
+// addSample records that playlist, which lists a new part, arrived at now from an edge that is reportedDelay from the writer.
+// It returns that part's lag.
+func (c *liveClock) addSample(now time.Duration, playlist *Playlist, reportedDelay time.Duration) time.Duration {
+	c.followUpstreamDelay(now, reportedDelay)
 	last := playlist.lastPart()
 	sample := now - last.Date - last.Duration
 	if c.joinError /= 2; !c.isSet {
@@ -64,6 +69,8 @@ func (c *liveClock) addSample(now time.Duration, playlist *Playlist) time.Durati
 	case !c.hasMediaSample:
 		c.offset, c.hasMediaSample = sample, true
 	}
+	c.upstreamShare = max(reportedDelay, c.upstreamShare-max(0, c.offset-sample))
+	c.setUpstreamDelay(min(c.upstreamDelay, c.upstreamShare))
 	c.offset = min(c.offset, sample)
 	c.windowMinLag = min(c.windowMinLag, sample-c.offset)
 	c.windowSampleCount++
@@ -85,11 +92,20 @@ func (c *liveClock) followSourceDelay(playlist *Playlist) {
 	c.offset, c.previousOffset, c.sourceDelay = c.offset+change, c.previousOffset+change, playlist.sourceDelay
 }
 
-// followUpstreamDelay must precede addSample. An increase moves the arrival times later. Earlier ones need a sample,
+// followUpstreamDelay moves the arrival times later by any excess of delay over upstreamShare. Earlier ones need a sample,
 // because the edge may only have corrected an overestimate, and an offset that is too small would pass for a queue.
-func (c *liveClock) followUpstreamDelay(delay time.Duration) {
-	increase := max(0, delay-c.upstreamDelay)
-	c.offset, c.previousOffset, c.upstreamDelay = c.offset+increase, c.previousOffset+delay-c.upstreamDelay, delay
+func (c *liveClock) followUpstreamDelay(now, delay time.Duration) {
+	increase := max(0, delay-c.upstreamShare)
+	c.offset, c.upstreamShare = c.offset+increase, c.upstreamShare+increase
+	if delay >= c.upstreamDelay || now >= c.upstreamExpiryTime {
+		c.setUpstreamDelay(delay)
+		c.upstreamExpiryTime = now + clockWindow
+	}
+}
+
+// setUpstreamDelay leaves the capture times of the previous epoch as they are.
+func (c *liveClock) setUpstreamDelay(delay time.Duration) {
+	c.previousOffset, c.upstreamDelay = c.previousOffset+delay-c.upstreamDelay, delay
 }
 
 // followCorrection handles a date that steps back without a discontinuity. The earlier dates were too recent by that

@@ -145,8 +145,7 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 			// The bound limits the effect of a step of the edge's clock.
 			arrivalTime = max(now-playlist.partTarget, s.sendClock.removeQueueingDelay(now, answered))
 		}
-		s.clock.followUpstreamDelay(answered.upstreamDelay)
-		lag := s.clock.addSample(arrivalTime, playlist) + now - arrivalTime
+		lag := s.clock.addSample(arrivalTime, playlist, answered.upstreamDelay) + now - arrivalTime
 		linkLag := s.sendClock.measureLinkLag(now, answered, lag, now-s.arrivals.lastByteTime)
 		// On a long round trip the request comes after the part, which is no sign of a queue.
 		waitTime := max(0, now-answered.requestTime-s.roundTrip.minimum)

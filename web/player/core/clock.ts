@@ -19,8 +19,14 @@ export class LiveClock {
   #offset: Duration = 0;
   /** The share of the offset that the playlist attributes to the time from capture to ingest. */
   sourceDelay: Duration = 0;
-  /** The share that the edge attributes to the time from the writer to itself. */
+  /**
+   * The share that edges have attributed to the time from the writer to themselves, and that no sample has removed. Behind a
+   * CDN, successive playlists come from edges with different delays.
+   */
+  #upstreamShare: Duration = 0;
+  /** It counts towards the latency. It is the largest recently reported delay, but at most #upstreamShare. */
   upstreamDelay: Duration = 0;
+  #upstreamExpiryTime: Duration = 0;
   /** How much too late the offset may still be. The first playlist's newest part is up to one part old, and each sample halves that. */
   joinError: Duration = 0;
   /** A discontinuity may change the encoder's clock, so parts before epochStart keep previousOffset. */
@@ -36,8 +42,9 @@ export class LiveClock {
   #windowMinLag: Duration = 0;
   #windowSampleCount = 0;
 
-  /** Records that playlist, which lists a new part, arrived at now. Returns that part's lag. */
-  addSample(now: Duration, playlist: Playlist): Duration {
+  /** Records that playlist, which lists a new part, arrived at now from an edge that is reportedDelay from the writer. Returns that part's lag. */
+  addSample(now: Duration, playlist: Playlist, reportedDelay: Duration): Duration {
+    this.#followUpstreamDelay(now, reportedDelay);
     const last = playlist.lastPart;
     const sample = now - last.date - last.duration;
     this.joinError = this.#lastPart ? Math.trunc(this.joinError / 2) : playlist.partTarget;
@@ -52,6 +59,8 @@ export class LiveClock {
     // A gap is published at a deadline, not when its media would have been.
     if (last.isGap) return 0;
     this.#hasMediaSample = true;
+    this.#upstreamShare = Math.max(reportedDelay, this.#upstreamShare - Math.max(0, this.#offset - sample));
+    this.#setUpstreamDelay(Math.min(this.upstreamDelay, this.#upstreamShare));
     this.#offset = Math.min(this.#offset, sample);
     this.#windowMinLag = Math.min(this.#windowMinLag, sample - this.#offset);
     this.#windowSampleCount++;
@@ -65,11 +74,19 @@ export class LiveClock {
   }
 
   /**
-   * It must precede addSample. An increase moves the arrival times later. Earlier ones need a sample, because the edge
+   * Moves the arrival times later by any excess of delay over #upstreamShare. Earlier ones need a sample, because the edge
    * may only have corrected an overestimate, and an offset that is too small would pass for a queue.
    */
-  followUpstreamDelay(delay: Duration): void {
-    this.#offset += Math.max(0, delay - this.upstreamDelay);
+  #followUpstreamDelay(now: Duration, delay: Duration): void {
+    this.#offset += Math.max(0, delay - this.#upstreamShare);
+    this.#upstreamShare = Math.max(delay, this.#upstreamShare);
+    if (delay < this.upstreamDelay && now < this.#upstreamExpiryTime) return;
+    this.#setUpstreamDelay(delay);
+    this.#upstreamExpiryTime = now + clockWindow;
+  }
+
+  /** Leaves the capture times of the previous epoch as they are. */
+  #setUpstreamDelay(delay: Duration): void {
     this.#previousOffset += delay - this.upstreamDelay;
     this.upstreamDelay = delay;
   }

@@ -93,8 +93,7 @@ function recordNewPart(session: Session, now: Duration, reload: Reload, playlist
   const isJoining = getSequence(playlist.hint) < getSequence(session.joinPosition) + joinSegmentCount;
   // The bound limits the effect of a step of the edge's clock.
   const arrivalTime = Math.max(isJoining ? now - playlist.partTarget : now, idleArrivalTime);
-  session.clock.followUpstreamDelay(reload.upstreamDelay);
-  const lag = session.clock.addSample(arrivalTime, playlist) + now - arrivalTime;
+  const lag = session.clock.addSample(arrivalTime, playlist, reload.upstreamDelay) + now - arrivalTime;
   const linkLag = session.sendClock.measureLinkLag(now, connection.id, reload.sendTime, lag, now - session.arrivals.lastByteTime);
   // On a long round trip the request comes after the part, which is no sign of a queue.
   // Nor is the wait for a source that the edge has called late.
