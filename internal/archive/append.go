@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"vaselka/internal/media"
 )
 
 // Batch is one upload.
@@ -52,7 +54,10 @@ func (r *Recording) NeedsSegment(ctx context.Context, offered Descriptor) (bool,
 	case r.IsExpired:
 		return !r.IsDeleted && r.EndReason == EndInterrupted && offered.Sequence >= r.GetEndSequence(), nil
 	case offered.IsEnd:
-		return !r.IsEnded || r.EndReason == EndInterrupted, nil
+		if last := r.getLastSegment(); last != nil && last.Timeline != offered.Timeline && last.Sequence > offered.Sequence {
+			return false, nil // A new timeline has undone this end.
+		}
+		return !r.IsEnded || r.isEndUndoneBy(offered.Timeline), nil
 	case offered.Sequence >= r.GetEndSequence() || r.isBeforeOpenStart(offered.Sequence):
 		return true, nil
 	}
@@ -65,6 +70,12 @@ func (r *Recording) NeedsSegment(ctx context.Context, offered Descriptor) (bool,
 	}
 	firstNumber, endNumber, err := r.findPlaceholders(ctx, offered, following)
 	return firstNumber < endNumber, err
+}
+
+// isEndUndoneBy reports whether a record of timeline that follows the last segment shows that the broadcast has continued. An end that
+// etcd lacks is lost with its timeline.
+func (r *Recording) isEndUndoneBy(timeline media.TimelineID) bool {
+	return r.EndReason == EndInterrupted || r.endRecord != recordID{} && r.endRecord.timeline != timeline
 }
 
 func matchSequence(sequence uint64) func(span) bool {
@@ -164,8 +175,8 @@ func (r *Recording) addSegment(ctx context.Context, segment Segment, source Sour
 		if last := r.getLastSegment(); last != nil && last.Format.isEqual(segment.Format) {
 			segment.Format = last.Format
 		}
-		if r.appendSegment(segment); r.EndReason == EndInterrupted {
-			r.IsEnded, r.EndReason = false, ""
+		if r.appendSegment(segment); r.isEndUndoneBy(segment.Timeline) {
+			r.IsEnded, r.EndReason, r.endRecord = false, "", recordID{}
 		}
 	case r.isBeforeOpenStart(segment.Sequence):
 		if err := r.prependSegment(ctx, segment); err != nil {

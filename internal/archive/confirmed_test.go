@@ -13,6 +13,7 @@ import (
 	"vaselka/internal/archive/archivetest"
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
+	"vaselka/internal/media/mediatest"
 )
 
 // auctionModel sells lots across timelines. Each but the last undoes the changes of its last records.
@@ -185,5 +186,29 @@ func TestConfirmedCaptionIsRecordedOnce(t *testing.T) {
 			appendSegments(segments[newTimelineIndex:])
 			require.Len(t, listCaptionTimes(t, destination), test.expectedCount)
 		})
+	}
+}
+
+func TestEndThatANewTimelineHasUndoneDoesNotEndTheRecording(t *testing.T) {
+	lost, next := buildLog(2), mediatest.NewLog(testID.BroadcastID+1, 9000)
+	lost.AppendEnd()
+	next.AppendParts(10)
+	next.AppendEnd().EndReason = "timed_out"
+	before, undoneEnd, after := lost.Records[:10], lost.Records[10:], next.Records[:10]
+	for name, test := range map[string]struct {
+		batches        [][]*media.Record
+		expectedReason string
+	}{
+		"the show continues":       {[][]*media.Record{before, undoneEnd, after}, ""},
+		"the end arrives late":     {[][]*media.Record{before, after, undoneEnd}, ""},
+		"the show ends again":      {[][]*media.Record{before, undoneEnd, next.Records}, "timed_out"},
+		"the last end comes early": {[][]*media.Record{before, undoneEnd, next.Records[10:], after, undoneEnd}, "timed_out"},
+	} {
+		destination := archive.New(archivetest.NewMemoryStore())
+		var recording *archive.Recording
+		for _, records := range test.batches {
+			recording = archivetest.Write(t, destination, testID, "shop", records)
+		}
+		require.Equal(t, []any{test.expectedReason != "", test.expectedReason}, []any{recording.IsEnded, recording.EndReason}, name)
 	}
 }

@@ -14,6 +14,7 @@ revision changes once. etcd had no captions.
 - Each write of a log state queues its changes of cues and captions for the recording, and a new timeline queues the range of positions that it undoes. Control nodes apply what the recording lacks.
 - The archive stores each state of a revision with its position. Readers leave out undone starts and ends, so the history has exactly the revisions of the webhooks.
 - The log state has the captions. A new timeline shows those that have not started, and recognizes repetitions of the others. If it can load a newer record than etcd knows of, it takes that record's.
+- A broadcast's end that a new timeline undoes no longer ends its recording.
 
 **Cost.** One more key in each write that changes a cue, and one write to etcd per caption (two for a scheduled one), which its 201 awaits for up to 1 s. A control node reads a recording's root
 every 5 s while it has queued changes. Revision numbers can jump.
@@ -21,5 +22,6 @@ every 5 s while it has queued changes. Revision numbers can jump.
 **What remains.** A caption that was accepted without etcd is lost with its region. One that runs when the timeline is lost is not resumed. A cue whose start was undone starts again as revision 1,
 so a viewer who saw the pending one sees its date range ID again; the history and the replay have only the second. A recording of an earlier release keeps its undone revisions, but they now end at the next one.
 
-**Tests.** `TestHistoryHasExactlyTheConfirmedRevisionsWhateverIsLostOrUndone`, `TestConfirmedCaptionIsRecordedOnce`, `TestConfirmedChangeWaitsInTheOutboxUntilItsRecordingHasIt`,
+**Tests.** `TestHistoryHasExactlyTheConfirmedRevisionsWhateverIsLostOrUndone`, `TestConfirmedCaptionIsRecordedOnce`, `TestEndThatANewTimelineHasUndoneDoesNotEndTheRecording`,
+`TestConfirmedChangeWaitsInTheOutboxUntilItsRecordingHasIt`,
 `TestNewTimelineSkipsTheRevisionsThatTheLostOneMayHaveUsed`, `TestNewTimelineShowsAScheduledCaptionAndRecognizesARepeatedOne`, `TestNewTimelineTakesTheCaptionsOfALostRecordOnlyIfItIsNewerThanEtcds`.
