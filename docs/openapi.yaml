@@ -610,6 +610,7 @@ components:
               channel_id: { type: string }
               period_start_date: { type: string, format: date-time }
               incomplete: { type: boolean, description: "The store has a damaged object of the channel, whose usage this row may lack" }
+              labels: { $ref: "#/components/schemas/Labels" }
               replay_viewer_seconds: { type: number, description: "The duration of the recorded media that edges have served in the period, of any broadcast" }
               broadcast_seconds: { type: number }
               viewer_seconds: { type: number }

@@ -275,7 +275,7 @@ func (k *kubelet) synchronizePods() (readyCount int) {
 		name := p.Metadata.Name
 		running := k.pods[name]
 		if running == nil {
-			if p.Spec.NodeName != "" {
+			if p.Spec.NodeName != "" && !strings.HasSuffix(p.Spec.Containers[0].Image, ":missing") { // That tag cannot be pulled.
 				k.startPod(p)
 			}
 			continue

@@ -107,6 +107,8 @@ func (r *Recording) Append(ctx context.Context, batch Batch) (next *Recording, i
 			return err
 		} else if !isChanged {
 			return errUnchanged
+		} else if err := next.adoptLabels(ctx, batch.Channel.Labels); err != nil {
+			return err
 		} else if next.isUnregistered() {
 			return next.register(ctx, batch.Channel)
 		}

@@ -29,11 +29,16 @@ type Channel struct {
 	Name      string                      `json:"name"`
 	Settings  metadata.RecordingSettings  `json:"settings"`
 	Revisions metadata.RetentionRevisions `json:"revisions,omitzero"`
+	// Labels are stored with each recording, and not with the channel.
+	Labels metadata.Labels `json:"-"`
 }
 
 // DescribeChannel returns etcd's copy of a channel.
 func DescribeChannel(entry metadata.Entry[metadata.Channel]) Channel {
-	return Channel{ID: entry.Value.ID, Name: entry.Key, Settings: entry.Value.Settings.RecordingSettings, Revisions: entry.Value.RetentionRevisions}
+	return Channel{
+		ID: entry.Value.ID, Name: entry.Key, Settings: entry.Value.Settings.RecordingSettings, Revisions: entry.Value.RetentionRevisions,
+		Labels: entry.Value.Settings.Labels,
+	}
 }
 
 // MergeStored returns c, which is etcd's copy, with the settings that apply given the archive's. A setting deletes more than the stored

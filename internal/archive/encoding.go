@@ -78,6 +78,7 @@ func (s *Summary) visitFields(f *codec.Fields) {
 	f.Bool(12, &s.IsThinned)
 	f.Bool(13, &s.IsExpired)
 	f.Bool(14, &s.IsDeleted)
+	VisitLabels(f, 50, &s.Labels)
 }
 
 // VisitFields defines the usage's encoding.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
 )
 
@@ -20,6 +21,8 @@ type Summary struct {
 	// Revision counts the changes of the recording.
 	Revision    uint64
 	ChannelName string
+	// Labels are the first that the channel had during the broadcast. They must not be modified.
+	Labels metadata.Labels
 	// StartDate and EndDate are capture dates. EndDate advances until IsEnded.
 	StartDate, EndDate time.Time
 	IsEnded            bool

@@ -3,6 +3,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"encoding/json"
@@ -223,7 +224,7 @@ func (a *API) authorizeAndHandle(request *http.Request, route route) (any, error
 		}
 		return nil
 	}
-	if err := authorize(); err != nil {
+	if err := cmp.Or(authorize(), validateQuery(request, route)); err != nil {
 		return nil, err
 	}
 	// A client takes a 404 to mean that a deletion or revocation is certain, which a restore would undo, and gives up a cue.

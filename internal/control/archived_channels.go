@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +20,8 @@ const (
 	concurrentChannelCount = 32
 	// maxRowCount is the size from which a page takes no further channels.
 	maxRowCount = 10_000
+	// maxPageDuration is the time from which a page takes no further channels, so that a distant store stays within archiveTimeout.
+	maxPageDuration = archiveTimeout / 4
 )
 
 // readChannelPage returns the rows of up to limit archived channels, in the order of their IDs, and the cursor of the next page.
@@ -38,7 +41,7 @@ func readChannelPage[Row any](
 			break
 		}
 	}
-	rows, readCount := []Row{}, 0
+	rows, readCount, startTime := []Row{}, 0, time.Now()
 	for batch := range slices.Chunk(channelIDs[:min(limit, len(channelIDs))], concurrentChannelCount) {
 		var group errgroup.Group
 		results := make([][]Row, len(batch))
@@ -51,7 +54,7 @@ func readChannelPage[Row any](
 		if err := group.Wait(); err != nil {
 			return nil, "", err
 		}
-		if rows, readCount = append(rows, slices.Concat(results...)...), readCount+len(batch); len(rows) >= maxRowCount {
+		if rows, readCount = append(rows, slices.Concat(results...)...), readCount+len(batch); len(rows) >= maxRowCount || time.Since(startTime) > maxPageDuration {
 			break
 		}
 	}

@@ -59,8 +59,6 @@ func parseChannelQuery(values url.Values) (query admin.ChannelQuery, err error) 
 			query.IsSuspended, err = parseBoolParameter(name, value)
 		case "label":
 			query.Labels, err = parseLabelParameters(values)
-		default:
-			return query, newError(http.StatusBadRequest, "query parameter %.40q is unknown, expected after, label, limit, live or suspended", name)
 		}
 		if err != nil {
 			return query, err

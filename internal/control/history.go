@@ -7,9 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"vaselka/internal/archive"
@@ -39,14 +37,7 @@ func withArchive[Request, Response any](a *API, handle func(*http.Request, Reque
 	}
 }
 
-// parseLimit also refuses any parameter but limit, after and otherNames.
-func parseLimit(query url.Values, defaultLimit int, otherNames ...string) (int, error) {
-	names := append([]string{"after", "limit"}, otherNames...)
-	for name := range query {
-		if !slices.Contains(names, name) {
-			return 0, newError(http.StatusBadRequest, "query parameter %.40q is unknown, expected %s", name, strings.Join(names, ", "))
-		}
-	}
+func parseLimit(query url.Values, defaultLimit int) (int, error) {
 	if !query.Has("limit") {
 		return defaultLimit, nil
 	}
@@ -88,7 +79,7 @@ func (a *API) findRecording(request *http.Request) (*archive.Recording, error) {
 
 func (a *API) listBroadcasts(request *http.Request, _ noBody) (list admin.BroadcastList, err error) {
 	ctx, query := request.Context(), request.URL.Query()
-	limit, err := parseLimit(query, defaultBroadcastLimit, "cues")
+	limit, err := parseLimit(query, defaultBroadcastLimit)
 	if err != nil {
 		return list, err
 	}

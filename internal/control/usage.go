@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"vaselka/internal/archive"
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/control/admin"
 )
 
@@ -20,6 +22,7 @@ type usageQuery struct {
 	startDate, endDate time.Time
 	// findPeriodStart returns the start of the period that has a date. It is nil if the range is not divided.
 	findPeriodStart func(time.Time) time.Time
+	selectors       []string
 }
 
 var periods = map[string]func(time.Time) time.Time{
@@ -41,7 +44,8 @@ func parseUsageQuery(values url.Values) (query usageQuery, err error) {
 	if query.findPeriodStart = periods[values.Get("period")]; query.findPeriodStart == nil && values.Get("period") != "" {
 		return query, newError(http.StatusBadRequest, "period is %.40q, expected hour, day or month", values.Get("period"))
 	}
-	return query, nil
+	query.selectors, err = parseLabelParameters(values)
+	return query, err
 }
 
 func parseDateParameter(values url.Values, name string) (time.Time, error) {
@@ -59,7 +63,7 @@ func parseDateParameter(values url.Values, name string) (time.Time, error) {
 
 func (a *API) listUsage(request *http.Request, _ noBody) (list admin.UsageList, err error) {
 	values := request.URL.Query()
-	limit, err := parseLimit(values, maxListLimit, "channel", "label", "start_date", "end_date", "period")
+	limit, err := parseLimit(values, maxListLimit)
 	if err != nil {
 		return list, err
 	}
@@ -67,17 +71,17 @@ func (a *API) listUsage(request *http.Request, _ noBody) (list admin.UsageList, 
 	if err != nil {
 		return list, err
 	}
-	isSelected, err := a.selectByLabels(request.Context(), values)
+	labels, err := a.readUsageLabels(request.Context(), query.selectors)
 	if err != nil {
 		return list, err
 	}
 	sumChannel := func(ctx context.Context, channelID uint64) ([]admin.ChannelUsage, error) {
-		if !isSelected(channelID) {
+		if !labels.mayMatch(channelID) {
 			return []admin.ChannelUsage{}, nil
 		}
-		return a.sumUsage(ctx, channelID, query)
+		return a.sumUsage(ctx, channelID, query, labels.latest[channelID])
 	}
-	if values.Get("channel") == "" {
+	if !values.Has("channel") {
 		list.Usage, list.NextAfter, err = readChannelPage(request.Context(), a.Archive, values.Get("after"), limit, sumChannel)
 		return list, err
 	}
@@ -89,23 +93,33 @@ func (a *API) listUsage(request *http.Request, _ noBody) (list admin.UsageList, 
 	return list, err
 }
 
-// selectByLabels returns a filter of channel IDs. A deleted channel has no labels.
-func (a *API) selectByLabels(ctx context.Context, values url.Values) (isSelected func(channelID uint64) bool, err error) {
-	selectors, err := parseLabelParameters(values)
-	if err != nil || len(selectors) == 0 {
-		return func(uint64) bool { return true }, err
-	}
-	_ = waitUntilConfirmed(ctx, a.Channels.Table) // Without etcd, the cache decides.
-	selected := map[uint64]bool{}
-	for _, entry := range a.Channels.ListCached() {
-		selected[entry.Value.ID] = entry.Value.Settings.Labels.MatchesAll(selectors)
-	}
-	return func(channelID uint64) bool { return selected[channelID] }, nil
+// usageRow sums up one period of a channel. labels has those that all of its usage shares.
+type usageRow struct {
+	archive.Usage
+	replaySeconds float64
+	labels        metadata.Labels
 }
 
-// sumUsage returns a row for each period in which the channel has broadcast or been replayed, in ascending order.
-func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery) ([]admin.ChannelUsage, error) {
-	sums, channelName, isIncomplete := map[time.Time]archive.Usage{}, "", false
+// usageRows is keyed by the start of a period.
+type usageRows map[time.Time]*usageRow
+
+// getRow returns the row to which the caller adds usage that has a date and labels.
+func (r usageRows) getRow(query usageQuery, date time.Time, labels metadata.Labels) *usageRow {
+	var periodStart time.Time
+	if query.findPeriodStart != nil {
+		periodStart = query.findPeriodStart(date)
+	}
+	if r[periodStart] == nil {
+		r[periodStart] = &usageRow{labels: maps.Clone(labels)}
+	}
+	maps.DeleteFunc(r[periodStart].labels, func(key, value string) bool { return !labels.MatchesAll([]string{key + "=" + value}) })
+	return r[periodStart]
+}
+
+// sumUsage returns a row for each period in which the channel has broadcast or been replayed, in ascending order. latestLabels
+// stands for those of a recording that has none.
+func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery, latestLabels metadata.Labels) ([]admin.ChannelUsage, error) {
+	sums, channelName, isIncomplete := usageRows{}, "", false
 	for recording, err := range a.Archive.ListRecordingsBetween(ctx, channelID, query.startDate, query.endDate) {
 		if errors.Is(err, archive.ErrDamaged) {
 			isIncomplete = true
@@ -113,24 +127,22 @@ func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery) 
 		} else if err != nil {
 			return nil, err
 		}
-		if channelName == "" {
-			channelName = recording.ChannelName
+		if labels := selectLabels(recording, latestLabels); labels.MatchesAll(query.selectors) {
+			channelName = cmp.Or(channelName, recording.ChannelName)
+			for _, hour := range recording.HourlyUsage {
+				if usage := recording.SelectUsage(hour, query.startDate, query.endDate); usage.Duration > 0 {
+					sums.getRow(query, hour.StartDate, labels).Add(usage)
+				}
+			}
 		}
-		query.addRecording(sums, recording)
 	}
-	replaySeconds, err := a.sumReplayUsage(ctx, channelID, query)
-	if errors.Is(err, archive.ErrDamaged) {
+	if err := a.addReplayUsage(ctx, sums, channelID, query, latestLabels); errors.Is(err, archive.ErrDamaged) {
 		isIncomplete = true
 	} else if err != nil {
 		return nil, err
 	}
-	for date := range replaySeconds {
-		if _, hasBroadcast := sums[date]; !hasBroadcast {
-			sums[date] = archive.Usage{}
-		}
-	}
 	if isIncomplete && len(sums) == 0 {
-		sums[time.Time{}] = archive.Usage{}
+		sums[time.Time{}] = new(usageRow)
 	}
 	if channelName == "" && len(sums) > 0 {
 		stored, err := a.readArchivedChannel(ctx, channelID)
@@ -141,39 +153,37 @@ func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery) 
 	rows := []admin.ChannelUsage{}
 	for _, date := range slices.SortedFunc(maps.Keys(sums), time.Time.Compare) {
 		rows = append(rows, admin.ChannelUsage{
-			ChannelName: channelName, ChannelID: channelID, PeriodStartDate: date, Usage: describeUsage(sums[date]),
-			ReplayViewerSeconds: math.Round(1000*replaySeconds[date]) / 1000, IsIncomplete: isIncomplete,
+			ChannelName: channelName, ChannelID: channelID, Labels: sums[date].labels, PeriodStartDate: date, Usage: describeUsage(sums[date].Usage),
+			ReplayViewerSeconds: math.Round(1000*sums[date].replaySeconds) / 1000, IsIncomplete: isIncomplete,
 		})
 	}
 	return rows, nil
 }
 
-// sumReplayUsage returns the replayed seconds by the start of their period.
-func (a *API) sumReplayUsage(ctx context.Context, channelID uint64, query usageQuery) (map[time.Time]float64, error) {
-	hours, err := a.Archive.ListReplayUsage(ctx, channelID, query.startDate, query.endDate)
-	sums := map[time.Time]float64{}
-	for _, hour := range hours {
-		var periodStart time.Time
-		if query.findPeriodStart != nil {
-			periodStart = query.findPeriodStart(hour.StartDate)
-		}
-		if seconds := hour.SelectSeconds(query.startDate, query.endDate); seconds > 0 {
-			sums[periodStart] += seconds
+// addReplayUsage gives each hour of replays the labels of the channel's last broadcast that had started by its end.
+func (a *API) addReplayUsage(ctx context.Context, sums usageRows, channelID uint64, query usageQuery, labels metadata.Labels) error {
+	hours, hoursErr := a.Archive.ListReplayUsage(ctx, channelID, query.startDate, query.endDate)
+	hours = slices.SortedFunc(slices.Values(hours), func(a, b *archive.ReplayHour) int { return b.StartDate.Compare(a.StartDate) })
+	addHours := func(startDate time.Time, labels metadata.Labels) {
+		for ; len(hours) > 0 && hours[0].StartDate.Add(time.Hour).After(startDate); hours = hours[1:] {
+			if seconds := hours[0].SelectSeconds(query.startDate, query.endDate); seconds > 0 && labels.MatchesAll(query.selectors) {
+				sums.getRow(query, hours[0].StartDate, labels).replaySeconds += seconds
+			}
 		}
 	}
-	return sums, err
-}
-
-// addRecording adds to sums, whose keys are the starts of periods.
-func (q usageQuery) addRecording(sums map[time.Time]archive.Usage, recording *archive.Recording) {
-	for _, hour := range recording.HourlyUsage {
-		usage, periodStart := recording.SelectUsage(hour, q.startDate, q.endDate), time.Time{}
-		if q.findPeriodStart != nil {
-			periodStart = q.findPeriodStart(hour.StartDate)
+	if len(hours) == 0 {
+		return hoursErr
+	}
+	for recording, err := range a.Archive.ListRecordingsBetween(ctx, channelID, time.Time{}, hours[0].StartDate.Add(time.Hour)) {
+		if errors.Is(err, archive.ErrDamaged) {
+			continue
+		} else if err != nil {
+			return err
 		}
-		if usage.Duration > 0 {
-			usage.Add(sums[periodStart])
-			sums[periodStart] = usage
+		if addHours(recording.StartDate, selectLabels(recording, labels)); len(hours) == 0 {
+			break
 		}
 	}
+	addHours(time.Time{}, labels)
+	return hoursErr
 }

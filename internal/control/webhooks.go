@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -30,6 +31,7 @@ const (
 	webhookTimeout        = 5 * time.Second
 
 	maxIdleWebhookConnectionCount = 1000
+	maxWebhookResponseSize        = 64 << 10
 )
 
 // WebhookConfig holds the settings and dependencies of a WebhookSender. The caller runs Directory, Roster and States.
@@ -61,7 +63,6 @@ type WebhookSender struct {
 	outcomeCount *prometheus.CounterVec
 	failureLog   rate.Sometimes
 	standbyDelay time.Duration
-	labels       labelIndex
 	// isDeclared reports that declareSender has succeeded.
 	isDeclared bool
 
@@ -96,9 +97,6 @@ func NewWebhookSender(config WebhookConfig) *WebhookSender {
 		queues:       map[string][]queuedBatch{},
 	}
 	sender.batchKeys.OmitsValues = true
-	if config.Channels != nil {
-		config.Channels.Subscribe(sender.labels.applyChange)
-	}
 	// A series that first appears with the value 1 shows no increase.
 	for _, outcome := range []string{"delivered", "failed"} {
 		sender.outcomeCount.WithLabelValues(outcome)
@@ -110,6 +108,8 @@ func NewWebhookSender(config WebhookConfig) *WebhookSender {
 func newWebhookTransport() *http.Transport {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleWebhookConnectionCount, maxIdleWebhookConnectionCount
+	// A request's timeout closes an HTTP/1.1 connection, but only its stream of an HTTP/2 one, on which the retries would time out too.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: webhookTimeout / 2, PingTimeout: webhookTimeout / 2}
 	return transport
 }
 
@@ -182,6 +182,7 @@ func (s *WebhookSender) postEvent(ctx context.Context, event admin.Event) error 
 		return errors.Unwrap(err) // The wrapper quotes the URL, which may hold a secret.
 	}
 	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxWebhookResponseSize) // Only the status counts, but an unread body closes the connection.
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("the receiver answered %s", response.Status)
 	}

@@ -1,36 +1,30 @@
 package control
 
 import (
-	"sync"
-	"time"
+	"context"
+	"errors"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"vaselka/internal/cluster/metadata"
 )
 
-// deletedLabelRetention is how long the last events of a deleted channel still get its labels.
-const deletedLabelRetention = time.Hour
-
-// labelIndex has the labels of each channel that has any, by its ID.
-type labelIndex struct {
-	labels sync.Map
-}
-
-func (i *labelIndex) applyChange(change metadata.Change[metadata.Channel]) {
-	if current := change.Current.Value; len(current.Settings.Labels) > 0 {
-		i.labels.Store(current.ID, &current.Settings.Labels)
-	} else {
-		i.labels.Delete(current.ID)
+// readLabels returns those that a channel had at the etcd revision of a batch. Once etcd has discarded that revision, they are the
+// channel's present or last ones. channelID is 0 in the batches of earlier releases.
+func (s *WebhookSender) readLabels(ctx context.Context, channelName string, channelID uint64, revision int64) (metadata.Labels, error) {
+	if s.Channels == nil || channelID == 0 {
+		return nil, nil
 	}
-	if deletedID := change.Previous.Value.ID; deletedID != change.Current.Value.ID {
-		if labels, isFound := i.labels.Load(deletedID); isFound {
-			time.AfterFunc(deletedLabelRetention, func() { i.labels.CompareAndDelete(deletedID, labels) })
-		}
+	if cached := s.Channels.Cached(channelName); cached.Value.ID == channelID && cached.Revision <= revision && s.Channels.IsCurrent() {
+		return cached.Value.Settings.Labels, nil
 	}
-}
-
-func (i *labelIndex) findLabels(channelID uint64) metadata.Labels {
-	if labels, isFound := i.labels.Load(channelID); isFound {
-		return *labels.(*metadata.Labels)
+	entry, err := s.Channels.GetAtRevision(ctx, channelName, revision)
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		entry, err = s.Channels.Get(ctx, channelName)
 	}
-	return nil
+	if err != nil || entry.Value.ID == channelID {
+		return entry.Value.Settings.Labels, err
+	}
+	deleted, err := s.Channels.GetDeleted(ctx, channelID)
+	return deleted.Channel.Settings.Labels, err
 }

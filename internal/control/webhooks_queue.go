@@ -98,9 +98,14 @@ func (s *WebhookSender) deliverBatch(ctx context.Context, key string, deliveredC
 	if err != nil {
 		return false, err
 	}
+	channelName, _, _ := strings.Cut(key, "/")
+	labels, err := s.readLabels(ctx, channelName, entry.Value.ChannelID, entry.Revision)
+	if err != nil {
+		return false, err
+	}
 	for events := entry.Value.listWebhooks(key); *deliveredCount < len(events) && s.batchKeys.Cached(key).Exists(); *deliveredCount++ {
 		event := events[*deliveredCount]
-		event.Labels = s.labels.findLabels(entry.Value.ChannelID)
+		event.Labels = labels
 		s.addUsage(ctx, &event, entry.Value.ChannelID)
 		if err := s.postEvent(ctx, event); err != nil {
 			s.outcomeCount.WithLabelValues("failed").Inc()

@@ -102,6 +102,7 @@ func (c *chunk) visitFields(f *codec.Fields) {
 			f.Fail("a segment has no record")
 		}
 	})
+	archive.VisitLabels(f, 50, &c.Channel.Labels)
 	if f.IsDecoding() && len(c.Segments) == 0 {
 		f.Fail("a chunk has no segment")
 	}

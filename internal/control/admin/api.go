@@ -246,7 +246,7 @@ type Event struct {
 	// BroadcastID is the same in all events of a broadcast.
 	BroadcastID string    `json:"broadcast_id"`
 	Time        time.Time `json:"time"`
-	// Labels are those that the channel has when the event is sent.
+	// Labels are those that the channel had when the event was queued.
 	Labels metadata.Labels `json:"labels,omitempty"`
 	// Output is set in the events of an output.
 	Output *Output `json:"output,omitempty"`

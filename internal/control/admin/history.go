@@ -55,6 +55,8 @@ type BroadcastPatch struct {
 type ChannelUsage struct {
 	ChannelName string `json:"channel"`
 	ChannelID   uint64 `json:"channel_id,string"`
+	// Labels are those that all of the row's broadcasts had.
+	Labels metadata.Labels `json:"labels,omitempty"`
 	// PeriodStartDate is set if the request has a period.
 	PeriodStartDate time.Time `json:"period_start_date,omitzero"`
 	Usage

@@ -1,0 +1,135 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/archive/archivetest"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/transport/memnet"
+)
+
+func TestUsageKeepsTheLabelsOfItsBroadcast(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newArchiveFixture(t)
+		sold, unlabeled := f.createRecordedChannel(t, "sold"), f.createRecordedChannel(t, "unlabeled")
+		sold.Labels = metadata.Labels{"seller": "42", "country": "fi"}
+		f.recordBroadcast(t, sold, 1, monthEnd, true)
+		sold.Labels = metadata.Labels{"seller": "43", "country": "fi"}
+		f.recordBroadcast(t, sold, 2, monthEnd.Add(2*time.Hour), true)
+		f.recordBroadcast(t, unlabeled, 3, monthEnd, true)
+		_, err := f.client.UpdateSettings(t.Context(), "unlabeled", admin.SettingsPatch{Labels: &metadata.Labels{"seller": "42"}})
+		require.NoError(t, err)
+		for _, name := range []string{"sold", "unlabeled"} {
+			require.NoError(t, f.client.DeleteChannel(t.Context(), name))
+		}
+		for selector, expected := range map[string]map[string]float64{
+			"seller=42": {"sold": 60, "unlabeled": 60}, "seller=43": {"sold": 60}, "seller": {"sold": 120, "unlabeled": 60}, "seller=4": {},
+		} {
+			list, err := f.client.ListUsage(t.Context(), url.Values{"label": {selector}})
+			require.NoError(t, err)
+			seconds := map[string]float64{}
+			for _, row := range list.Usage {
+				seconds[row.ChannelName] += row.BroadcastSeconds
+				if selector == "seller" && row.ChannelName == "sold" {
+					assert.Equal(t, metadata.Labels{"country": "fi"}, row.Labels)
+				}
+			}
+			assert.InDeltaMapValues(t, expected, seconds, 1, selector)
+		}
+	})
+}
+
+func TestQueryThatWouldBeDroppedIsRefused(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newArchiveFixture(t)
+		f.startBroadcast(t)
+		for _, target := range []string{
+			"GET /v1/usage?label=seller=acme;eu", "GET /v1/channels?label=campaign=50%", "GET /v1/usage?channel=", "GET /v1/usage?channel=a&channel=b",
+			"DELETE /v1/channels/shop/cues/deal?reasn=withdrawn", "DELETE /v1/channels/shop?dry_run=true",
+		} {
+			assert.Equal(t, http.StatusBadRequest, f.sendRequest(target, "Bearer "+testToken, "").Code, target)
+		}
+		assert.Equal(t, http.StatusOK, f.sendRequest("GET /v1/usage?label=seller%3Dacme%3Beu&label=country", "Bearer "+testToken, "").Code)
+	})
+}
+
+func TestWebhookHasTheLabelsOfItsRevisionWithoutACache(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f, ctx := newFixture(t), t.Context()
+		key, err := f.client.CreateChannel(ctx, admin.CreateChannelRequest{Name: "shop", Labels: metadata.Labels{"seller": "42"}})
+		require.NoError(t, err)
+		readRevision := func() int64 {
+			_, revision, err := f.Channels.ListAtRevision(ctx, 0)
+			require.NoError(t, err)
+			return revision
+		}
+		started := readRevision()
+		_, err = f.client.UpdateSettings(ctx, "shop", admin.SettingsPatch{Labels: &metadata.Labels{"seller": "43"}})
+		require.NoError(t, err)
+		require.NoError(t, f.client.DeleteChannel(ctx, "shop"))
+		ended := readRevision()
+		sender := &WebhookSender{WebhookConfig: WebhookConfig{Channels: metadata.NewChannels(f.etcd.NewClient(t))}}
+		requireSeller := func(expected string, revision int64) {
+			labels, err := sender.readLabels(ctx, "shop", key.ChannelID, revision)
+			require.NoError(t, err)
+			require.Equal(t, expected, labels["seller"])
+		}
+		requireSeller("42", started)
+		requireSeller("43", ended)
+		require.NoError(t, f.DefragmentEtcd(ctx)) // It discards the history.
+		requireSeller("43", started)
+	})
+}
+
+func TestWebhookResponseWithABodyKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	var mutex sync.Mutex
+	addresses := map[string]bool{}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		addresses[request.RemoteAddr] = true
+		fmt.Fprint(writer, "OK")
+	}))
+	defer server.Close()
+	transport := newWebhookTransport()
+	sender := &WebhookSender{WebhookConfig: WebhookConfig{URL: server.URL}, client: &http.Client{Transport: transport}}
+	for range 5 {
+		require.NoError(t, sender.postEvent(t.Context(), admin.Event{}))
+	}
+	assert.Len(t, addresses, 1)
+	assert.LessOrEqual(t, transport.HTTP2.SendPingTimeout+transport.HTTP2.PingTimeout, webhookTimeout, "a silent HTTP/2 connection outlasts no request")
+}
+
+func TestPageOfChannelsEndsBeforeItsDeadline(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		source := archive.New(archivetest.NewMemoryStore())
+		for id := range uint64(3 * concurrentChannelCount) {
+			_, err := source.UpdateChannel(t.Context(), archive.Channel{ID: id + 1, Revisions: metadata.RetentionRevisions{Retention: 1}})
+			require.NoError(t, err)
+		}
+		rows, nextAfter, err := readChannelPage(t.Context(), source, "", maxListLimit, func(_ context.Context, id uint64) ([]uint64, error) {
+			time.Sleep(archiveTimeout / 2)
+			return []uint64{id}, nil
+		})
+		require.NoError(t, err)
+		assert.Len(t, rows, concurrentChannelCount)
+		assert.Equal(t, fmt.Sprint(concurrentChannelCount), nextAfter)
+	})
+}

@@ -1,0 +1,20 @@
+# STATE-603: Bills omitted deleted channels, a filter selected every seller, and webhooks lost labels (B3, B5, B6, B7)
+
+**Found by** an independent test of the admin API.
+
+**Usage by label** matched only the present labels of existing channels, so a deletion removed a seller's usage, and a change of labels moved it.
+A recording now stores the first labels that its channel had during the broadcast, and spool files carry them. An hour of replays takes those of the latest broadcast that had started.
+A recording without labels takes the channel's present or last ones. Rows name the labels that their usage shares, and a filter needs etcd.
+
+Reading every channel for each seller would be quadratic, so a recording also writes two empty objects per label, below `v1/labels/`. A filter reads only the channels listed there, and those that match now.
+A timeline of labels per channel lost: it needs a write to the archive with each change, and compares the control node's clock with capture dates.
+A flag in etcd for relabeled channels lost too, because a recovery from an older backup drops it.
+
+**A query** with `;` or a stray `%` was dropped by `URL.Query`, and a mistyped `reason` sold a lot out. Every route now refuses a query that does not parse, an unknown or repeated parameter, and an empty `channel`.
+
+**Webhooks** took their labels from an index in memory, which was empty after a start, and lacked deleted channels. The sender now uses its cache only if that is current and older than the event.
+Otherwise it reads the channel at the event's revision, or its last state. Labels in the outbox itself would add up to 10 kB to each of 25 bids a second.
+
+**Remains.** After etcd's 5 minutes of history, a delayed event has the channel's present or last labels.
+
+**Tests.** `internal/control/usage_labels_test.go`.
