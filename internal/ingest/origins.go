@@ -99,21 +99,21 @@ func (h nativeHandler) ServeEncoder(ctx context.Context, encoder *native.Encoder
 		return errors.New("no origin is registered")
 	}
 	// The encoder fails over by itself, so each of its attempts gets the next origin, and a drain can disconnect it.
-	proxyTo := func(nodes []topology.Node, offset int) error {
-		target := nodes[(hello.Attempt-1+uint64(offset))%uint64(len(nodes))]
+	selectOrigin := func(offset int) topology.Node { return origins[(hello.Attempt-1+uint64(offset))%uint64(len(origins))] }
+	proxyTo := func(target topology.Node) error {
 		return encoder.Proxy(s.getDrainContext(), native.Peer{Address: target.PeerAddress, IsDistant: target.Region != s.Self.Region}, s.PeerDialer)
 	}
-	err := proxyTo(origins, 0)
+	err := proxyTo(selectOrigin(0))
 	if err == nil {
 		return nil
 	}
 	// The encoder takes this node's answer for that of a working region, so the node looks for another if no origin accepts a connection.
 	distant := s.listDistantOrigins(hello.Channel)
 	for offset := 1; err != nil && len(distant) > 0 && offset < min(len(origins), native.MaxHomeAttemptCount); offset++ {
-		err = proxyTo(origins, offset)
+		err = proxyTo(selectOrigin(offset))
 	}
-	if err != nil && len(distant) > 0 {
-		err = proxyTo(distant, 0)
+	for index := 0; err != nil && ctx.Err() == nil && index < min(len(distant), native.MaxHomeAttemptCount); index++ {
+		err = proxyTo(distant[index])
 	}
 	return err
 }

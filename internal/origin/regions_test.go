@@ -1,9 +1,14 @@
 package origin_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
+	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -97,11 +102,20 @@ func TestEncoderMovesToARegionThatStartedAfterItsConnection(t *testing.T) {
 	memnet.RunTest(t, func(t *testing.T) {
 		cluster := startRegionalCluster(t, "eu")
 		channel := cluster.createChannel(t)
+		var isLost atomic.Bool
+		homeAddresses := []string{cluster.nodes[0].IngestAddress, cluster.nodes[1].IngestAddress}
+		channel.dial = func(ctx context.Context, address string) (net.Conn, error) { // No further hello may fetch the list.
+			if isLost.Load() && slices.Contains(homeAddresses, address) {
+				return nil, syscall.ECONNREFUSED
+			}
+			return memnet.Dial(ctx, address)
+		}
 		host := channel.startHost(0).publishInBackground()
 		channel.waitForKind(media.KindPart)
 		cluster.startNodeInRegion(t, "origin-2", "us")
 		cluster.startNodeInRegion(t, "origin-3", "us")
 		time.Sleep(3 * time.Second)
+		isLost.Store(true)
 		cluster.nodes[0].stop()
 		cluster.nodes[1].stop()
 		waitUntil(t, func() bool {
