@@ -3,7 +3,7 @@ vcl 4.1;
 import std;
 
 # Varnish 7 in front of one Vaselka edge. Unlike an ordinary cache, it verifies playback tokens and keeps promise P3.
-# Change the backend and the secret, and leave the rest. docs/reference/cdn.md has the commands.
+# Change the backend, the secret and the edge's HTTPS port, and leave the rest. docs/reference/cdn.md has the commands.
 
 backend edge {
     .host = "127.0.0.1:8440";
@@ -18,6 +18,14 @@ sub vcl_recv {
         unset req.http.X-Requested-URL;
         unset req.http.X-Recheck-Time;
         set req.http.X-Arrival-Time = std.real(time=now);
+        if (req.url ~ "^(/t/[^/?]+)?/replay/[^?]*/clip\.mp4(\?|$)") {
+            # Varnish reads a passed body into memory at the edge's speed, and would send it long after a takedown.
+            # A pipe runs at the viewer's speed, but HTTP/2 has none.
+            if (req.proto == "HTTP/2.0") {
+                return (synth(307));
+            }
+            return (pipe);
+        }
         if (req.url ~ "^(/t/[^/?]+)?/replay/") {
             # The edge checks the access to a recording, and has its own cache.
             return (pass);
@@ -45,6 +53,16 @@ sub vcl_recv {
         set req.url = regsub(req.url, "\?.*$", "");
     }
     return (hash);
+}
+
+sub vcl_synth {
+    if (resp.status == 307) {
+        # The port is that of the edge's own https-listen.
+        set resp.http.Location = "https://" + regsub(req.http.Host, ":[0-9]+$", "") + ":8444" + req.url;
+        set resp.http.Cache-Control = "no-store";
+        set resp.http.Access-Control-Allow-Origin = "*";
+        return (deliver);
+    }
 }
 
 sub request_authorization {
@@ -83,6 +101,8 @@ sub vcl_hash {
 
 sub vcl_backend_fetch {
     set bereq.http.Vaselka-CDN-Secret = "SECRET_OF_THE_EDGES_CDN_SECRET_FILE";
+    # Without this, the edge serves a cache only below /cdn/.
+    set bereq.http.Vaselka-Verifier-Secret = bereq.http.Vaselka-CDN-Secret;
     # A request below /long-hold is held for up to 3 s, and is outside P3.
     if (bereq.url ~ "\.m3u8\?_HLS_msn=|/authorize$" && bereq.url !~ "^(/t/[^/?]+)?/long-hold/") {
         # The edge holds a request for up to 400 ms. The authorization and the playlist share the promised 600 ms.
@@ -97,14 +117,18 @@ sub vcl_backend_fetch {
 
 sub vcl_backend_response {
     if (bereq.url ~ "^(/t/[^/?]+)?/replay/") {
-        # A clip is streamed. Its Content-Length shows a truncation.
+        # A recording's Content-Length shows a truncation.
         return (deliver);
     }
     # Serving an expired playlist during a refresh would present a stale one as fresh.
     set beresp.grace = 0s;
     # If a streamed fetch fails, Varnish ends the response as if it were complete, on HTTP/2 and HTTP/1.0.
     set beresp.do_stream = false;
-    if (beresp.status == 404 || beresp.status >= 500) {
+    if (beresp.http.Vaselka-Reason == "not-ready" && bereq.url !~ "\.m3u8") {
+        # The first request for this media may have come too early for its hold, unlike those that were coalesced with it.
+        set beresp.uncacheable = true;
+        set beresp.ttl = 1ms;
+    } elsif (beresp.status == 404 || beresp.status >= 500) {
         call share_with_waiting_requests;
     } elsif (beresp.status == 403 || (beresp.status == 204 && beresp.ttl <= 0s)) {
         # One token is invalid or about to expire. The coalesced requests must ask for themselves, and not in turn.

@@ -37,7 +37,7 @@ func TestRevocationIsConfirmedByTheWriterAndOutlastsItsTokens(t *testing.T) {
 		metadatatest.RunInBackground(t, catalog.Run)
 		isRevoked := func() bool {
 			require.NoError(t, catalog.WaitUntilConfirmed(t.Context()))
-			return catalog.IsViewerRevoked("shop", "ann")
+			return catalog.IsViewerRevoked("shop", 0, "ann")
 		}
 		issued, err := f.client.CreateToken(t.Context(), "shop", admin.TokenRequest{ViewerID: "ann", LifetimeSeconds: maxTokenLifetimeSeconds})
 		require.NoError(t, err)

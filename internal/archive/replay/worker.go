@@ -152,6 +152,7 @@ func (w *worker) sendHead(pending *exchange, result reply) bool {
 	case result.readChunk == nil:
 		w.allowance.size -= float64(result.response.BodySize())
 		w.service.countResponse(result.response)
+		pending.stream.SetGuard(httpserver.GuardFunc(pending.request.CheckAccess))
 		pending.stream.Respond(result.response, httpserver.PriorityNormal)
 	case w.downloadCount >= maxDownloadCount:
 		w.failExchange(pending, overloadedResponse)
@@ -159,6 +160,7 @@ func (w *worker) sendHead(pending *exchange, result reply) bool {
 		w.downloadCount++
 		w.service.countResponse(result.response)
 		pending.readChunk = result.readChunk
+		pending.stream.SetGuard(httpserver.GuardFunc(pending.request.CheckAccess))
 		pending.stream.Begin(result.response)
 		return true
 	}

@@ -43,10 +43,13 @@ func formatViewerKey(channelID uint64, viewerID string) string {
 	return strconv.FormatUint(channelID, 10) + "/" + viewerID
 }
 
-// IsViewerRevoked reports whether the cache has a revocation for the channel that has the name.
-func (c Catalog) IsViewerRevoked(name, viewerID string) bool {
-	entry := c.Cached(name).Value
-	return entry.RevocationID != 0 && c.Cached(revokedViewersPrefix+formatViewerKey(entry.ID, viewerID)).Exists()
+// IsViewerRevoked reports whether the cache has a revocation for the channel with channelID, which may have been deleted. If
+// channelID is 0, it is that of the channel that has the name.
+func (c Catalog) IsViewerRevoked(name string, channelID uint64, viewerID string) bool {
+	if channelID == 0 {
+		channelID = c.Cached(name).Value.ID
+	}
+	return c.Cached(revokedViewersPrefix + formatViewerKey(channelID, viewerID)).Exists()
 }
 
 // selectRevokedViewers returns the table of a channel's revocations, or of all if channelID is 0. It has no cache.

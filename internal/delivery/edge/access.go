@@ -123,7 +123,7 @@ func (l *waitList) checkGrant(granted requestGrant, current *snapshot, now time.
 		return unconfirmedResponse
 	case l.access.IsTakenDown || current.IsTakenDown && !isOtherChannel(l.access.ID, current.ChannelID):
 		return frontend.ChannelSuspendedResponse
-	case granted.viewer != nil && granted.viewer.isRevoked(l.shard.edge.tokenKeys, l.access.CatalogEntry):
+	case granted.viewer != nil && granted.viewer.isRevoked(l.shard.edge.tokenKeys, l.access.CatalogEntry, current.ChannelID):
 		return frontend.ViewerRevokedResponse
 	case !l.requiresToken(current):
 		return nil
@@ -173,11 +173,50 @@ func (w *waiter) guardPlaylist(playlist *newestPlaylist) httpserver.ResponseSour
 
 // Response implements httpserver.ResponseSource. It reads the catalog last, so that is no older than the playlist.
 func (p *grantedPlaylist) Response() *httpserver.Response {
-	response, now := p.newestPlaylist.Response(), time.Now()
-	p.list.access.update(p.list.shard.edge.findChannel(p.channel.name), now)
-	current := p.channel.snapshot.Load()
-	if !p.list.access.allowsWindow(current.ChannelID) || p.list.shard.edge.mayHaveMissedRevocation(current, now) {
+	response := p.newestPlaylist.Response()
+	return cmp.Or(p.list.recheckGrant(p.grant, time.Now()), response)
+}
+
+// recheckGrant is checkGrant for a response that has been queued, with the newest catalog entry and snapshot.
+func (l *waitList) recheckGrant(granted requestGrant, now time.Time) *httpserver.Response {
+	l.access.update(l.shard.edge.findChannel(l.channel.name), now)
+	current := l.channel.snapshot.Load()
+	if !l.access.allowsWindow(current.ChannelID) || l.shard.edge.mayHaveMissedRevocation(current, now) {
 		return unconfirmedResponse
 	}
-	return cmp.Or(p.list.checkGrant(p.grant, current, now), response)
+	return l.checkGrant(granted, current, now)
+}
+
+// mediaGuard checks the access while media is sent. A response outlasts its token's expiry, but no change of access.
+type mediaGuard struct {
+	list  *waitList
+	grant requestGrant
+	// channelID is that of the window which the media is from.
+	channelID uint64
+}
+
+// guardMedia allocates only if the list's previous response had another grant.
+func (w *waiter) guardMedia() {
+	if w.isForDeletedChannel {
+		return
+	}
+	list := w.list
+	if guard := (mediaGuard{list, w.grant, w.channelID}); list.lastGuard == nil || *list.lastGuard != guard {
+		list.lastGuard = new(guard)
+	}
+	w.stream.SetGuard(list.lastGuard)
+}
+
+// CheckAccess implements httpserver.Guard.
+func (g *mediaGuard) CheckAccess() *httpserver.Response {
+	now := time.Now()
+	// Without etcd, only the subscription confirms the access.
+	g.list.lastGuardCheck = now
+	if refusal := g.list.recheckGrant(g.grant.extendUntil(now), now); refusal != nil {
+		return refusal
+	}
+	if isOtherChannel(g.channelID, cmp.Or(g.list.access.ID, g.list.channel.snapshot.Load().ChannelID)) {
+		return unconfirmedResponse
+	}
+	return g.grant.viewer.renewLease(now)
 }

@@ -86,7 +86,7 @@ func TestMultivariantPlaylistHasNoSubtitlesForFFmpeg(t *testing.T) {
 			{sharedPrefix + "/live/shoes/index.m3u8", "libmpv", false},
 			{sharedPrefix + "/live/shoes/index.m3u8?attempt=107", "libmpv", true}, // A cache gives this response to any client.
 		} {
-			stream := f.getThroughCDN(expected.target, func(request *httpserver.Request) { request.UserAgent = expected.userAgent })
+			stream := f.getThroughCDN(expected.target, sendVerifierSecret(firstSecret), func(request *httpserver.Request) { request.UserAgent = expected.userAgent })
 			f.advanceConfirmed(200 * time.Millisecond)
 			require.Contains(f, stream.body(), "#EXT-X-STREAM-INF", "%+v", expected)
 			require.Equal(f, expected.hasSubtitles, strings.Contains(stream.body(), "SUBTITLES"), "%+v", expected)

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"crypto/subtle"
 	"net/http"
 	"strings"
 	"time"
@@ -15,13 +16,18 @@ import (
 // A request from a cache differs in two independent ways. Its secret exempts the connection from the limits of one viewer.
 // A path below cdn.PathPrefix selects the responses that an ordinary cache may share.
 
+// healthPath is the one path outside cdn.PathPrefix that a CDN requests by itself.
+const healthPath = "/healthz"
+
 // attemptParameter counts a player's refusals since the last new part, so that its retry finds no cached error.
 const attemptParameter = "attempt"
 
 var (
 	unknownSecretResponse = frontend.NewError(http.StatusForbidden,
 		"this request needs the header field "+cdn.SecretHeader+", with a secret from the edge's --cdn-secret-file")
-	unknownCDNPathResponse   = frontend.NewError(http.StatusNotFound, "unknown path: expected /cdn/{channel ID}/live/{channel}/, as a router lists it")
+	unknownCDNPathResponse = frontend.NewError(http.StatusNotFound, "unknown path: expected /cdn/{channel ID}/live/{channel}/, as a router lists it")
+	// cachedClipResponse keeps a cache from reading hours of media into its memory, and from sending them after a takedown.
+	cachedClipResponse       = frontend.NewError(http.StatusNotFound, "a cache cannot serve "+frontend.ClipName+": request it from a router")
 	invalidAccessKeyResponse = frontend.NewError(http.StatusForbidden, "the path's access key is not that of this CDN and channel")
 	shieldFullResponse       = frontend.NewRetryLater(frontend.ReasonOverloaded, "this edge lacks the bandwidth or the CPU time for another channel of a CDN")
 )
@@ -50,6 +56,18 @@ func (s *session) authenticateCache(request *httpserver.Request, needsSecret boo
 	return name, nil
 }
 
+// mayLeaveCDNPath reports whether request may have a path outside cdn.PathPrefix. An ordinary cache would keep those responses
+// for longer than the bound of a takedown. One that verifies tokens says so with the secret, which its viewers cannot send.
+func mayLeaveCDNPath(request *httpserver.Request) bool {
+	return request.CDNSecret == "" || request.Path == healthPath ||
+		subtle.ConstantTimeCompare([]byte(request.VerifierSecret), []byte(request.CDNSecret)) == 1
+}
+
+// isNormalized reports that a cache which decodes and normalizes path before it applies its rules has seen the same path.
+func isNormalized(path string) bool {
+	return !strings.ContainsAny(path, `%\#`) && !strings.Contains(path, "/.") && !strings.Contains(path, "//")
+}
+
 // openSharedStream returns the stream of a request below cdn.PathPrefix, and removes the prefix from request.Path. The
 // caller must send the response unless it is nil.
 func (s *session) openSharedStream(stream httpserver.Stream, request *httpserver.Request) (*sharedStream, *httpserver.Response) {
@@ -69,7 +87,8 @@ func (s *session) openSharedStream(stream httpserver.Stream, request *httpserver
 	}
 	shared.prefix, request.Path, isValid = cdn.CutPrefix(request.Path)
 	// A token in the path would be cached beyond its expiry, and the other endpoints must stay as private as the edge is.
-	if path, _ := frontend.CutLongHoldPrefix(request.Path); !isValid || !strings.HasPrefix(path, hls.PathPrefix) && !strings.HasPrefix(path, frontend.ReplayPathPrefix) {
+	if path, _ := frontend.CutLongHoldPrefix(request.Path); !isValid || !isNormalized(path) ||
+		!strings.HasPrefix(path, hls.PathPrefix) && !strings.HasPrefix(path, frontend.ReplayPathPrefix) {
 		return shared, unknownCDNPathResponse
 	}
 	// This project's players, which send attemptParameter, repeat a playlist's query by themselves.
@@ -121,7 +140,7 @@ func (s *session) authorizeRequest(request *httpserver.Request, target frontend.
 		return requestGrant{channelID: shared.prefix.ChannelID, tokenExpiry: now.Add(time.Minute), isShared: true}, nil
 	}
 	if refusal := s.authorize(target.Token, target.Channel, entry, now); refusal != nil {
-		if target.IsReplay || !s.shard.edge.wasPublic(target.Channel, entry) {
+		if target.IsReplay || refusal == frontend.ViewerRevokedResponse || !s.shard.edge.wasPublic(target.Channel, entry) {
 			return requestGrant{}, refusal
 		}
 		s.grant = grant{expiry: now}
@@ -129,7 +148,7 @@ func (s *session) authorizeRequest(request *httpserver.Request, target frontend.
 	if shared != nil {
 		return requestGrant{channelID: shared.prefix.ChannelID, isShared: true}, nil
 	}
-	if s.grant.viewer != nil && s.grant.viewer.isRevoked(keys, entry) {
+	if s.grant.viewer != nil && s.grant.viewer.isRevoked(keys, entry, s.grant.channelID) {
 		return requestGrant{}, frontend.ViewerRevokedResponse
 	}
 	return requestGrant{channelID: s.grant.channelID, viewer: s.grant.viewer, tokenExpiry: s.grant.tokenExpiry, hasUnverifiableToken: keys == nil && target.Token != ""}, nil
@@ -157,7 +176,7 @@ func (s *shard) admitCacheChannel(name string, now time.Time) bool {
 func (s *session) recordSharedRequest(shared *sharedStream, served *channel, escapedCMCD string, now time.Time) {
 	counters := s.shard.edge.metrics.cdns[shared.cdnName]
 	counters.requests.Inc()
-	if shared.channel = served; !shared.hasReport {
+	if shared.channel, shared.arrivalPosition = served, served.snapshot.Load().getLastPosition(); !shared.hasReport {
 		return
 	}
 	counters.viewingSeconds.Add(shared.report.ViewingTime.Seconds())

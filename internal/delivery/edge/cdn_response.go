@@ -10,6 +10,7 @@ import (
 
 	"vaselka/internal/delivery/cdn"
 	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
 )
@@ -18,6 +19,8 @@ import (
 // its expiry unless stale-while-revalidate says otherwise, and Fastly obeys "private" but not "no-store".
 const (
 	neverStale = ", must-revalidate, stale-while-revalidate=0, stale-if-error=0"
+	// noLifetime is for the errors that CloudFront keeps for 10 s if they have any max-age, and otherwise not at all.
+	noLifetime = "private, no-store"
 	// shortLifetime is the least with which a cache coalesces requests.
 	shortLifetime = "public, max-age=1" + neverStale
 	// mediaLifetime bounds the time for which each tier still serves the media of a channel that was taken down.
@@ -26,6 +29,9 @@ const (
 
 // mediaEntityTag is valid for all media, because the bytes under a name never change.
 const mediaEntityTag = `"immutable"`
+
+// playlistTypeField marks the only responses whose bodies may be rewritten.
+var playlistTypeField = httpserver.Field{Name: "Content-Type", Value: hls.ContentType}
 
 // leaveDuration is the time over which the viewers of a closed CDN spread their moves.
 const leaveDuration = 10 * time.Second
@@ -38,7 +44,9 @@ type sharedStream struct {
 	cdnName string
 	// channel is nil until the request has reached it.
 	channel *channel
-	report  cdn.Report
+	// arrivalPosition is that of the channel's last record when the request reached it.
+	arrivalPosition media.Position
+	report          cdn.Report
 	// hasValidator reports that If-None-Match has mediaEntityTag.
 	hasReport, hasAttempt, hasValidator bool
 	// isReusable reports a playlist whose URL says how new it must be. Any other must be newer than its request.
@@ -68,6 +76,11 @@ func (s *sharedStream) Respond(source httpserver.ResponseSource, priority httpse
 	s.Stream.Respond(httpserver.ConvertSource(source, s), priority)
 }
 
+// SetGuard implements httpserver.Stream.
+func (s *sharedStream) SetGuard(guard httpserver.Guard) {
+	s.Stream.SetGuard(httpserver.ConvertGuard(guard, s))
+}
+
 // Begin implements httpserver.Stream. Only a HEAD request for a segment in progress gets here.
 func (s *sharedStream) Begin(response *httpserver.Response) {
 	s.isMedia = false
@@ -87,23 +100,38 @@ func (s *sharedStream) ConvertResponse(response *httpserver.Response) *httpserve
 		if s.isReusable && !s.hasReport {
 			key.cacheControl = shortLifetime
 		}
-		if s.describePathway(&key); s.needsVariables {
+		if s.describePathway(&key); s.needsVariables && slices.Contains(response.Fields(), playlistTypeField) {
 			body := hls.PassOnQueryParameters(string(bytes.Join(response.Body(), nil)), cdn.SignedQueryNames[:])
 			if key.addsGzip = s.needsGzip; s.needsGzip {
 				body = frontend.Compress(body)
 			}
 			return s.shard.useSharedHead(key).NewResponse(body)
 		}
+	case status == http.StatusBadRequest || status == http.StatusForbidden || status == http.StatusMethodNotAllowed:
+		key.cacheControl = noLifetime
 	case s.hasReport || !s.isMedia && !s.isReusable:
 	case status == http.StatusNotFound || status == http.StatusGone:
 		key.cacheControl = shortLifetime
-	case status == http.StatusServiceUnavailable:
+	case status == http.StatusServiceUnavailable && s.hasAttempt && !s.isMedia && !s.isPremature(response):
+		// Any other retry has the same URL, under which a cached 503 would hide a part or a playlist that exists by then.
 		// Varnish and Fastly share no 503, and so send every waiting viewer to the edge whenever a part is late.
-		if key.cacheControl = shortLifetime; s.hasAttempt && isWaitingForSource(response) {
+		if key.cacheControl = shortLifetime; isWaitingForSource(response) {
 			key.status = http.StatusNotFound
 		}
 	}
 	return response.WithHead(s.shard.useSharedHead(key))
+}
+
+// isPremature reports that a request has outlasted its hold although parts were arriving, and so says nothing about the source.
+func (s *sharedStream) isPremature(response *httpserver.Response) bool {
+	return response == notReadyResponse && s.channel.snapshot.Load().getLastPosition() != s.arrivalPosition
+}
+
+func (s *snapshot) getLastPosition() media.Position {
+	if last := s.Window.Last(); last != nil {
+		return last.Position
+	}
+	return media.Position{}
 }
 
 // isWaitingForSource reports a 503 that other edges probably give too, so that a CDN gains nothing by trying them.

@@ -31,6 +31,10 @@ func sendSecret(secret string) func(*httpserver.Request) {
 	return func(request *httpserver.Request) { request.CDNSecret = secret }
 }
 
+func sendVerifierSecret(secret string) func(*httpserver.Request) {
+	return func(request *httpserver.Request) { request.VerifierSecret = secret }
+}
+
 func runShieldFixture(t *testing.T, config Config, test func(f *fixture)) {
 	var err error
 	config.CDN.Secrets, err = cdn.ParseSecrets("first=" + firstSecret + "\nsecond=" + secondSecret)
@@ -71,18 +75,20 @@ func TestCacheMayShareOnlyWhatKeepsThePromises(t *testing.T) {
 		{sharedPlaylist, http.StatusOK, private},
 		{sharedPlaylist + "?_HLS_msn=107&_HLS_part=1", http.StatusOK, shortLifetime},
 		{sharedPlaylist + "?_HLS_msn=107&_HLS_part=1&report=0.0.0.x", http.StatusOK, private},
-		{sharedPlaylist + "?_HLS_msn=107&_HLS_part=2", http.StatusServiceUnavailable, shortLifetime},
+		{sharedPlaylist + "?_HLS_msn=107&_HLS_part=2", http.StatusServiceUnavailable, private},
 		{sharedPlaylist + "?_HLS_msn=107&_HLS_part=2&attempt=0", http.StatusNotFound, shortLifetime},
-		{sharedPlaylist + "?_HLS_msn=999", http.StatusBadRequest, private},
+		{sharedPlaylist + "?_HLS_msn=999", http.StatusBadRequest, noLifetime},
 		{sharedPrefix + "/live/shoes/index.m3u8", http.StatusOK, private},
 		{sharedPrefix + "/live/shoes/index.m3u8?attempt=107", http.StatusOK, shortLifetime},
 		{sharedPrefix + mediaPath + "107.1.m4s", http.StatusOK, mediaLifetime},
 		{sharedPrefix + mediaPath + "106.7.m4s", http.StatusNotFound, shortLifetime},
 		{sharedPrefix + "/metrics", http.StatusNotFound, private},
 		{sharedPrefix + "/t/token/live/shoes/480p.m3u8", http.StatusNotFound, private},
+		{sharedPrefix + mediaPath + "..%2F480p/107.1.m4s", http.StatusNotFound, private},
 		{"/cdn/07/live/shoes/480p.m3u8", http.StatusNotFound, private},
 	} {
 		runShieldFixture(t, Config{}, func(f *fixture) {
+			f.get(playlistPath) // The subscription exists when the request arrives.
 			stream := f.getThroughCDN(expected.target)
 			f.advanceConfirmed(500 * time.Millisecond)
 			require.Equal(f, expected.status, stream.response().Status(), expected.target)
@@ -124,7 +130,7 @@ func TestSecretIsRequiredOfCachesAndByShields(t *testing.T) {
 			require.Equal(f, http.StatusForbidden, getStatus(sharedPrefix+part, ""), "an earlier request's secret must not count")
 			require.Equal(f, http.StatusForbidden, getStatus(sharedPrefix+part, firstSecret+"a"))
 			require.Equal(f, isShield, getStatus(part, "") == http.StatusForbidden)
-			require.Equal(f, isShield, getStatus(part, firstSecret) == http.StatusNotFound, "a cache would keep this path beyond a takedown")
+			require.Equal(f, isShield, f.getThroughCDN(part, sendVerifierSecret(firstSecret)).response().Status() == http.StatusNotFound)
 		})
 	}
 }
@@ -135,7 +141,7 @@ func TestFullEdgeServesEveryConnectionOfACache(t *testing.T) {
 		require.Equal(f, http.StatusOK, f.get(part).response().Status())
 		for _, target := range []string{sharedPrefix + part, part, sharedPrefix + part} {
 			f.session = f.openSession()
-			require.Equal(f, http.StatusOK, f.getThroughCDN(target).response().Status())
+			require.Equal(f, http.StatusOK, f.getThroughCDN(target, sendVerifierSecret(firstSecret)).response().Status())
 		}
 		require.Equal(f, 1, f.edge.admission.ViewerCount())
 		f.session = f.openSession()
@@ -219,4 +225,33 @@ func TestViewerWhoLeavesACDNCountsOnce(t *testing.T) {
 		}
 		require.InDelta(f, 1.5+5, f.reportChannel().ViewerSeconds, 0.01)
 	})
+}
+
+func TestOrdinaryCacheGetsNothingOutsideItsPrefix(t *testing.T) {
+	endpoint := func(_ *httpserver.Request, respond func(*httpserver.Response)) { respond(probeResponse) }
+	config := Config{Endpoints: httpserver.Endpoints{"/healthz": endpoint, "/metrics": endpoint}}
+	test := func(f *fixture) {
+		for _, path := range []string{listedPartPath, "/t/..%2Fcdn" + listedPartPath, "/t/..%2Fcdn/replay/shoes/latest/index.m3u8", "/t/..%2Fcdn/healthz", "/metrics"} {
+			f.requireResponse(f.getThroughCDN(path), unknownCDNPathResponse)
+			f.requireResponse(f.getThroughCDN(path, sendVerifierSecret("a viewer's guess")), unknownCDNPathResponse)
+		}
+		f.requireResponse(f.getThroughCDN("/healthz"), probeResponse)
+	}
+	runShieldFixture(t, config, test)
+	runFixture(t, config, test)
+}
+
+func TestEarlyRequestLeavesNoErrorInACache(t *testing.T) {
+	for _, target := range []string{
+		sharedPrefix + mediaPath + "109.0.m4s", sharedPrefix + mediaPath + "109.m4s?attempt=0",
+		sharedPlaylist + "?_HLS_msn=108&_HLS_part=0", sharedPlaylist + "?_HLS_msn=108&_HLS_part=0&attempt=0",
+	} {
+		runShieldFixture(t, Config{}, func(f *fixture) {
+			stream := f.getThroughCDN(target)
+			f.publishParts(1)
+			f.advanceConfirmed(mediaHold + time.Second)
+			require.Equal(f, http.StatusServiceUnavailable, stream.response().Status(), target)
+			require.Equal(f, frontend.PrivateField.Value, stream.getField("Cache-Control"), target)
+		})
+	}
 }

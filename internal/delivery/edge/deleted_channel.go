@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
@@ -104,6 +105,11 @@ func (w *waiter) evaluateAbsentChannel(now time.Time) outcome {
 	if deleted == nil || isOtherChannel(w.grant.channelID, deleted.id) || deleted.requiresToken && now.After(w.grant.tokenExpiry) {
 		return w.fail(absentChannelResponse)
 	}
+	if w.grant.viewer != nil && w.grant.viewer.isRevoked(edge.tokenKeys, CatalogEntry{}, deleted.id) {
+		return w.fail(frontend.ViewerRevokedResponse)
+	}
+	w.isForDeletedChannel = true
+	defer func() { w.isForDeletedChannel = false }()
 	set, gap, resource := deleted.final.playlists, deleted.final.Window[0], &w.resource
 	switch {
 	case gap.Ladder.FindRung(resource.Rung) < 0:

@@ -63,7 +63,10 @@ type fakeStream struct {
 	isEnded, isAborted, isCanceled, lacksWindow bool
 	isBounded                                   bool
 	priority                                    httpserver.Priority
+	guard                                       httpserver.Guard
 }
+
+func (s *fakeStream) SetGuard(guard httpserver.Guard) { s.guard = guard }
 
 func (s *fakeStream) Respond(source httpserver.ResponseSource, priority httpserver.Priority) {
 	s.source, s.priority, s.isEnded = source, priority, true

@@ -117,6 +117,7 @@ func (w *waiter) streamSegment(records []*media.Record, responses []*recordRespo
 			if !w.startMedia(true) {
 				return w.fail(w.refusal)
 			}
+			w.guardMedia()
 			w.stream.Begin(streamedSegmentResponse)
 			w.isStreaming = true
 		}
@@ -209,6 +210,7 @@ func (w *waiter) serveMedia(response *httpserver.Response) outcome {
 	if !w.startMedia(response.BodySize() == size) {
 		return w.fail(w.refusal)
 	}
+	w.guardMedia()
 	w.stream.Respond(response, httpserver.PriorityNormal)
 	return classifyResponse(response)
 }

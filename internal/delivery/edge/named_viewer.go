@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"hash/maphash"
@@ -19,7 +20,7 @@ import (
 const (
 	// maxViewerConnectionCount covers two browsers on HTTP/1.1, or an ffmpeg that opens every rung.
 	maxViewerConnectionCount = 16
-	// A connection counts for leaseDuration after its last request, so those that a phone's outage leaves behind lock nobody out.
+	// A connection counts for leaseDuration after its last request or unsent media, so those that a phone's outage leaves behind lock nobody out.
 	leaseDuration        = 3 * time.Second
 	leaseRenewalInterval = time.Second
 	leaseShardCount      = 256
@@ -32,20 +33,30 @@ var viewerBudgetResponse = frontend.NewError(http.StatusTooManyRequests,
 // namedViewer is the viewer_id of one connection's token for a channel. Only that connection's worker uses it.
 type namedViewer struct {
 	id, channel string
-	// checkedRevocationID is that of the newest catalog entry with which the viewer was not revoked.
-	checkedRevocationID uint64
+	session     *session
+	// These are from the newest catalog entry with which the viewer was not revoked.
+	checkedChannelID, checkedRevocationID uint64
 }
 
-// isRevoked looks the viewer up only after a revocation in the channel.
-func (v *namedViewer) isRevoked(keys *token.Keys, entry CatalogEntry) bool {
-	if entry.RevocationID == v.checkedRevocationID || keys.IsViewerRevoked == nil {
+// isRevoked looks the viewer up only when the channel or its revocations have changed. fallbackID identifies the channel if
+// entry does not, because a revocation outlasts its channel's entry.
+func (v *namedViewer) isRevoked(keys *token.Keys, entry CatalogEntry, fallbackID uint64) bool {
+	if entry.Exists && entry.ID == v.checkedChannelID && entry.RevocationID == v.checkedRevocationID || keys.IsViewerRevoked == nil {
 		return false
 	}
-	if keys.IsViewerRevoked(v.channel, v.id) {
+	if keys.IsViewerRevoked(v.channel, cmp.Or(entry.ID, fallbackID), v.id) {
 		return true
 	}
-	v.checkedRevocationID = entry.RevocationID
+	v.checkedChannelID, v.checkedRevocationID = entry.ID, entry.RevocationID
 	return false
+}
+
+// renewLease returns a refusal unless the viewer's connection is within its budget. v may be nil.
+func (v *namedViewer) renewLease(now time.Time) *httpserver.Response {
+	if v == nil || v.session.isClosed || v.session.renewLease(v.id, now) {
+		return nil
+	}
+	return viewerBudgetResponse
 }
 
 // mayLackRevokedViewer reports that the channel's writer has other revocations than a catalog that is not recent. A barrier

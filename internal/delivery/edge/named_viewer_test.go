@@ -42,7 +42,7 @@ func TestTakedownFromEitherSourceEndsHeldRequests(t *testing.T) {
 func TestRevokedViewerLosesAVerifiedTokenAndHeldRequests(t *testing.T) {
 	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, _ string) {
 		revokedID, lookupCount := "", 0
-		f.edge.tokenKeys.IsViewerRevoked = func(_, viewerID string) bool { lookupCount++; return viewerID == revokedID }
+		f.edge.tokenKeys.IsViewerRevoked = func(_ string, _ uint64, viewerID string) bool { lookupCount++; return viewerID == revokedID }
 		ann, bob := f.signForHolder(token.Holder{ViewerID: "ann"}), f.signForHolder(token.Holder{ViewerID: "bob"})
 		other, held := f.get(bob+mediaPath+"107.2.m4s"), f.get(ann+mediaPath+"107.2.m4s")
 		revokedID, entry.RevocationID = "ann", 7

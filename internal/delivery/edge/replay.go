@@ -16,9 +16,11 @@ func (s *session) startReplayRequest(stream httpserver.Stream, request *httpserv
 	if s.shard.replay == nil {
 		return frontend.NoArchiveResponse
 	}
+	if (shared != nil || request.CDNSecret != "") && path.Base(target.Resource) == frontend.ClipName {
+		return cachedClipResponse
+	}
 	if shared != nil {
 		shared.isMedia, shared.isReusable = slices.Contains([]string{".m4s", ".mp4", ".jpg", ".vtt"}, path.Ext(target.Resource)), true
-		shared.isMedia = shared.isMedia && path.Base(target.Resource) != frontend.ClipName
 	}
 	parsed, copied := frontend.NewReplayRequest(request, target, entry.ID), *request
 	// A recording has no writer whose barriers state the channel's privacy, so only a recent catalog allows it.
@@ -34,8 +36,11 @@ func (s *session) startReplayRequest(stream httpserver.Stream, request *httpserv
 		case current.ID == 0 || current.ID != entry.ID:
 			return frontend.StaleCatalogResponse
 		}
-		_, refusal := s.authorizeRequest(&copied, target, shared, current)
-		return refusal
+		granted, refusal := s.authorizeRequest(&copied, target, shared, current)
+		if refusal != nil {
+			return refusal
+		}
+		return granted.viewer.renewLease(time.Now())
 	}
 	if refusal := parsed.CheckAccess(); refusal != nil {
 		return refusal

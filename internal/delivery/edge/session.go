@@ -43,8 +43,9 @@ type session struct {
 	lastPlaylistRequest time.Time
 	meter               cmcd.Meter
 	// grant is the last token that was verified, so that a viewer's signature is checked once.
-	grant grant
-	lease connectionLease
+	grant    grant
+	lease    connectionLease
+	isClosed bool
 }
 
 type grant struct {
@@ -66,7 +67,10 @@ func (g *grant) isRevokedBy(entry CatalogEntry) bool {
 func (s *session) ServeRequest(stream httpserver.Stream, request *httpserver.Request) {
 	var shared *sharedStream
 	var response *httpserver.Response
-	if strings.HasPrefix(request.Path, cdn.PathPrefix) && request.Method != http.MethodOptions {
+	switch isShared := strings.HasPrefix(request.Path, cdn.PathPrefix); {
+	case !isShared && !mayLeaveCDNPath(request):
+		response = unknownCDNPathResponse
+	case isShared && request.Method != http.MethodOptions:
 		shared, response = s.openSharedStream(stream, request)
 		stream = shared
 	}
@@ -97,8 +101,8 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	if response != nil {
 		return response
 	}
-	if granted.viewer != nil && !s.renewLease(granted.viewer.id, request.LatestArrival) {
-		return viewerBudgetResponse
+	if refusal := granted.viewer.renewLease(request.LatestArrival); refusal != nil {
+		return refusal
 	}
 	if resourceName == authorizationName {
 		return s.describeAuthorization(entry, request.LatestArrival)
@@ -242,7 +246,7 @@ func (s *session) authorize(tokenText, channelName string, entry CatalogEntry, n
 		s.grant.tokenExpiry, s.grant.isModerator = granted.Expiry, granted.IsModerator()
 	}
 	if granted.ViewerID != "" {
-		s.grant.viewer = &namedViewer{id: granted.ViewerID, channel: channelName}
+		s.grant.viewer = &namedViewer{id: granted.ViewerID, channel: channelName, session: s}
 	}
 	return nil
 }
@@ -265,6 +269,7 @@ func (s *session) Close() {
 	s.setViewedChannel(nil, anonymousViewer)
 	s.viewer.Close()
 	s.releaseLease()
+	s.isClosed = true
 }
 
 // IsAdmitted implements httpserver.Session.

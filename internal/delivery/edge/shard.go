@@ -113,7 +113,7 @@ func (s *shard) closeIdleWaitLists(now time.Time) {
 		} else if len(list.channel.snapshot.Load().Window) == 0 {
 			timeout = absentChannelTimeout
 		}
-		if now.Sub(list.lastRequest) > timeout && len(list.waiters) == 0 {
+		if now.Sub(list.lastRequest) > timeout && now.Sub(list.lastGuardCheck) > idleChannelTimeout && len(list.waiters) == 0 {
 			s.edge.channels.detach(list)
 			list.opener.openedListCount--
 			delete(s.waitLists, name)

@@ -23,6 +23,9 @@ type waitList struct {
 	access  channelAccess
 	// publicPlaylists holds the results of guardPlaylist for requests without a token, since the last evaluateAll.
 	publicPlaylists []*grantedPlaylist
+	// lastGuard is the last result of guardMedia, and lastGuardCheck the last time at which a response was still being sent.
+	lastGuard      *mediaGuard
+	lastGuardCheck time.Time
 	// earliestDeadline is a lower bound for all waiters, so a tick costs one comparison per channel.
 	earliestDeadline time.Time
 	lastRequest      time.Time

@@ -40,12 +40,16 @@ type waiter struct {
 	entitlement admission.Entitlement
 
 	grant requestGrant
+	// channelID is that of the snapshot which is being evaluated.
+	channelID uint64
 	// refusal is nil unless the connection must be admitted again when the media is ready.
 	refusal *httpserver.Response
 
 	rangeValue          string
 	isHead              bool
 	hasRequestedPayload bool
+	// isForDeletedChannel reports a request for the gap of a final playlist, which has none of the channel's media.
+	isForDeletedChannel bool
 	// nextPart is the first part of an in-progress segment that has not been streamed.
 	nextPart    int
 	isStreaming bool
@@ -71,6 +75,7 @@ func (w *waiter) hold(blockingHold time.Duration) time.Duration {
 // evaluate answers the request if current or the deadline allows it, and returns outcomeHeld otherwise.
 func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outcome {
 	var result outcome
+	w.channelID = current.ChannelID
 	isUnlisted := current.IsUnlisted && w.isPlaylist()
 	switch refusal, access := w.checkGrant(current, now), &w.list.access; {
 	case current.IsAbsent && w.list.shard.edge.mayBeRestored():

@@ -104,6 +104,11 @@ func (s *corsStream) Respond(source httpserver.ResponseSource, priority httpserv
 	s.Stream.Respond(httpserver.ConvertSource(source, s), priority)
 }
 
+// SetGuard implements httpserver.Stream.
+func (s *corsStream) SetGuard(guard httpserver.Guard) {
+	s.Stream.SetGuard(httpserver.ConvertGuard(guard, s))
+}
+
 // Begin implements httpserver.Stream.
 func (s *corsStream) Begin(response *httpserver.Response) {
 	s.Stream.Begin(s.ConvertResponse(response))

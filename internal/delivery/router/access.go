@@ -5,6 +5,7 @@ import (
 
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/delivery/token"
+	"vaselka/internal/transport/httpserver"
 )
 
 // authorize returns tokenText if it has been verified, and "" if the request may play the channel without it.
@@ -19,6 +20,21 @@ func (r *Router) authorizeTarget(target frontend.Target, now time.Time) (verifie
 		return "", token.ErrChannelSuspended
 	}
 	return granted.VerifiedToken, err
+}
+
+// newContentGuard repeats the authorization of a request that arrived at arrivalTime, with a recent catalog.
+func (r *Router) newContentGuard(target frontend.Target, arrivalTime time.Time) httpserver.Guard {
+	channelID := r.config.CachedChannelID(target.Channel)
+	return httpserver.GuardFunc(func() *httpserver.Response {
+		_, err := r.authorizeTarget(target, arrivalTime)
+		if err == nil && (!r.isCatalogRecent(time.Now()) || channelID != r.config.CachedChannelID(target.Channel)) {
+			err = token.ErrAccessUnknown
+		}
+		if err != nil {
+			return frontend.NewAuthorizationError(err)
+		}
+		return nil
+	})
 }
 
 func (r *Router) isSuspended(channel string) bool {

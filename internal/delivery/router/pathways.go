@@ -198,6 +198,9 @@ func (r *Router) locateChannel(request *playlistRequest, node topology.Node) (lo
 	if err != nil {
 		return location, err
 	}
+	if granted.ViewerID != "" {
+		return location, token.ErrAccessUnknown // The channel has become private since the CDN was selected.
+	}
 	if granted.ChannelID != 0 {
 		prefix.ChannelID = granted.ChannelID
 	}

@@ -3,10 +3,12 @@ package router
 import (
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/cdn"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/transport/httpserver"
 )
@@ -17,9 +19,20 @@ const assignmentLifetime = 2 * time.Second
 // assignment holds the edges that were selected with a watch page, for the playlist that the page then requests on the
 // same connection. The browser connects to the primary meanwhile, which takes two round trips out of a first visit.
 type assignment struct {
-	key    edgeSetKey
+	key    assignmentKey
 	edges  []topology.Node
 	expiry time.Time
+}
+
+// assignmentKey identifies a viewer's request, because a proxy sends those of many viewers on one connection.
+type assignmentKey struct {
+	edgeSetKey
+	token string
+	isTLS bool
+}
+
+func (r *playlistRequest) getAssignmentKey() assignmentKey {
+	return assignmentKey{edgeSetKey{r.Channel, r.query.Get("location")}, r.Token, r.isTLS}
 }
 
 // servePageWithPreconnect answers a request for the watch page of a live channel, and returns false for any other.
@@ -38,8 +51,7 @@ func (s *session) servePageWithPreconnect(stream httpserver.Stream, request *htt
 	expected := playlistRequest{
 		Target: frontend.Target{Token: verifiedToken, Channel: channel}, query: query, isTLS: isClientOnTLS(request, config.IsBehindTLSProxy),
 	}
-	key := edgeSetKey{channel, query.Get("location")}
-	s.assignment = assignment{key, s.router.selectPathways(&expected), request.LatestArrival.Add(assignmentLifetime)}
+	s.assignment = assignment{expected.getAssignmentKey(), s.router.selectPathways(&expected), request.LatestArrival.Add(assignmentLifetime)}
 	if len(s.assignment.edges) == 0 {
 		return false
 	}
@@ -52,10 +64,19 @@ func (s *session) servePageWithPreconnect(stream httpserver.Stream, request *htt
 	return true
 }
 
-// takeEdges returns the assigned edges once, and nil for another channel or location.
-func (a *assignment) takeEdges(key edgeSetKey, now time.Time) (edges []topology.Node) {
-	if a.key == key && now.Before(a.expiry) {
-		edges, a.edges = a.edges, nil
+// takeAssignedEdges returns the assigned edges once. It returns nil for another request than the page's, and if one of them is a
+// CDN that can no longer serve it.
+func (s *session) takeAssignedEdges(request *playlistRequest, now time.Time) (edges []topology.Node) {
+	if s.assignment.key == request.getAssignmentKey() && now.Before(s.assignment.expiry) {
+		edges, s.assignment.edges = s.assignment.edges, nil
+	}
+	for _, node := range edges {
+		isChoice := func(choice cdn.Choice) bool {
+			return choice.CDN != nil && choice.Weight > 0 && describeCDN(choice.CDN).Name == node.Name
+		}
+		if node.Role == roleCDN && !slices.ContainsFunc(s.router.listChoices(request), isChoice) {
+			return nil
+		}
 	}
 	return edges
 }

@@ -78,7 +78,7 @@ func (f *testFleet) buildConfig() Config {
 			return map[string]media.Ladder{"starting": mediatest.Ladder}[channel], nil
 		},
 		RequiresToken: func(string) bool { return false }, GetCatalogConfirmationTime: time.Now,
-		WorkerCount: 1,
+		CachedChannelID: func(string) uint64 { return 0 }, WorkerCount: 1,
 	}
 }
 

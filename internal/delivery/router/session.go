@@ -12,7 +12,6 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/delivery/frontend"
-	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
@@ -89,15 +88,17 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	}
 	if target.Resource == thumbnailName {
 		// A playlist only leads to edges, which check the access again. A thumbnail is the channel's content.
-		if !s.router.isCatalogRecent(request.LatestArrival) {
-			return frontend.NewAuthorizationError(token.ErrAccessUnknown)
+		guard := s.router.newContentGuard(target, request.LatestArrival)
+		if refusal := guard.CheckAccess(); refusal != nil {
+			return refusal
 		}
+		stream.SetGuard(guard)
 		return s.router.findThumbnail(target.Channel)
 	}
 	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
-	edges := s.assignment.takeEdges(edgeSetKey{target.Channel, query.Get("location")}, request.LatestArrival)
 	isTLS := isClientOnTLS(request, config.IsBehindTLSProxy)
-	parsed := playlistRequest{target, query, isTLS, request.AcceptsEncoding("gzip"), shouldSteer(query, request), frontend.IsFFmpeg(request.UserAgent), edges}
+	parsed := playlistRequest{target, query, isTLS, request.AcceptsEncoding("gzip"), shouldSteer(query, request), frontend.IsFFmpeg(request.UserAgent), nil}
+	parsed.assignedEdges = s.takeAssignedEdges(&parsed, request.LatestArrival)
 	if ladder := config.CachedLadder(target.Channel); len(ladder) > 0 {
 		s.recordPlayerReport(target.Channel, cmp.Or(request.CMCD, query.Get("CMCD")), request.LatestArrival)
 		return s.router.buildPlaylist(parsed, ladder)

@@ -1,6 +1,7 @@
 package token
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +15,9 @@ func TestBackendsClaimsNameTheHolder(t *testing.T) {
 	key, now := strings.Repeat("k", MinKeySize), time.Unix(1_800_000_000, 0)
 	keys, err := ParseKeys(key)
 	require.NoError(t, err)
-	keys.IsViewerRevoked = func(channel, viewerID string) bool { return channel == "shop" && viewerID == "9007199254740993" }
+	keys.IsViewerRevoked = func(channel string, _ uint64, viewerID string) bool {
+		return channel == "shop" && viewerID == "9007199254740993"
+	}
 	keys.IsPublic = func(string) (bool, bool) { return false, true }
 	authorize := func(lifetime time.Duration, name string, value any) (Grant, error) {
 		signed, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"sub": "shop", "exp": now.Add(lifetime).Unix(), name: value}).SignedString([]byte(key))
@@ -33,6 +36,10 @@ func TestBackendsClaimsNameTheHolder(t *testing.T) {
 	require.ErrorContains(t, err, "at most 30 days")
 	_, err = authorize(time.Hour, "viewer_id", "..")
 	require.ErrorContains(t, err, "viewer_id")
+	for _, text := range []string{"17.0", "17.5", "1e3", "-0", `""`, "[]", `["17"]`, `["17", "18"]`, "null", "true", "{}"} {
+		_, err = authorize(time.Hour, "viewer_id", json.RawMessage(text))
+		require.ErrorContains(t, err, "viewer_id", text)
+	}
 
 	keys.IsPublic = func(string) (bool, bool) { return true, true }
 	_, err = authorize(time.Hour, "viewer_id", 9007199254740993)

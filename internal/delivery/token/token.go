@@ -63,8 +63,9 @@ type Keys struct {
 	// FindChannelID, if set, returns the cached ID of a channel, or 0, and whether the cache is current and has reached
 	// minRevision of the etcd with historyID. It must not block.
 	FindChannelID func(channel, historyID string, minRevision int64) (id uint64, isCurrent bool)
-	// IsViewerRevoked, if set, reports whether the cache has a viewer's revocation. It must not block.
-	IsViewerRevoked func(channel, viewerID string) bool
+	// IsViewerRevoked, if set, reports whether the cache has a viewer's revocation for the channel with channelID, or if that
+	// is 0 for the one that has the name. It must not block.
+	IsViewerRevoked func(channel string, channelID uint64, viewerID string) bool
 	set             jwt.VerificationKeySet
 }
 
@@ -105,9 +106,9 @@ type playbackClaims struct {
 	// Revision is one of etcd at which that channel existed, or 0. A cache from before it cannot know the channel.
 	Revision int64 `json:"vaselka_revision,omitempty"`
 	// HistoryID is a prefix of the ID of the etcd cluster that Revision belongs to.
-	HistoryID string    `json:"vaselka_history,omitempty"`
-	ViewerID  textClaim `json:"viewer_id,omitempty"`
-	Scope     textClaim `json:"scope,omitempty"`
+	HistoryID string        `json:"vaselka_history,omitempty"`
+	ViewerID  viewerIDClaim `json:"viewer_id,omitempty"`
+	Scope     textClaim     `json:"scope,omitempty"`
 }
 
 // Grant is the access that a request has.
@@ -133,7 +134,7 @@ func (k *Keys) SignForChannelID(channel string, channelID uint64, historyID stri
 // SignForHolder is SignForChannelID with the claims of holder.
 func (k *Keys) SignForHolder(holder Holder, channel string, channelID uint64, historyID string, revision int64, expiry time.Time) (string, error) {
 	historyID = historyID[:min(len(historyID), historyPrefixLength)]
-	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(expiry)}, channelID, revision, historyID, textClaim(holder.ViewerID), textClaim(holder.Scope)}
+	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(expiry)}, channelID, revision, historyID, viewerIDClaim(holder.ViewerID), textClaim(holder.Scope)}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(k.set.Keys[0])
 }
 
@@ -199,7 +200,7 @@ func (k *Keys) verifyViewer(claims *playbackClaims, now time.Time) error {
 	if claims.ExpiresAt.Sub(now) > MaxLifetime+ClockTolerance {
 		return fmt.Errorf("playback token has a viewer_id and exp %d, expected at most 30 days from now", claims.ExpiresAt.Unix())
 	}
-	if k.IsViewerRevoked != nil && k.IsViewerRevoked(claims.Subject, string(claims.ViewerID)) {
+	if k.IsViewerRevoked != nil && k.IsViewerRevoked(claims.Subject, claims.ChannelID, string(claims.ViewerID)) {
 		return ErrViewerRevoked
 	}
 	return nil

@@ -149,6 +149,7 @@ func (c *connection) HandleWritable() {
 	if c.worker.answers.isLinkCongested {
 		c.batchLimit = minBatchLimit // Players are about to cancel their large parts.
 	}
+	c.applyGuards()
 	output := &c.worker.batch
 	mediaLimit, queue := c.limitMedia()
 	isPriorityOnly := c.worker.loop.IsAheadOfQueue() && (!c.worker.loop.CanAddMedia() || !c.hasLittleMedia())

@@ -74,6 +74,8 @@ type Stream interface {
 	// MarkBounded declares that the answer is due within AnswerBound of the request's arrival. The server measures
 	// that time, and adds the time of sending to the answer.
 	MarkBounded()
+	// SetGuard precedes Respond or Begin, and counts as a decision to send that response.
+	SetGuard(guard Guard)
 	// Respond sends a whole response.
 	Respond(source ResponseSource, priority Priority)
 	// Begin sends the head of a response from Head.NewStreamedResponse.

@@ -59,6 +59,9 @@ func (p http1Protocol) fillBatch(output *batch) {
 			p.abort(s)
 			return
 		}
+		if s.isPaused {
+			return
+		}
 		if s.source != nil {
 			p.addHead(output, s)
 		}

@@ -59,7 +59,7 @@ func (p *http2Protocol) addStreamFrames(output *batch, s *stream) bool {
 		p.resetStream(s.id, http2.ErrCodeInternal)
 		return true
 	}
-	if s.requestBody.isAwaited() {
+	if s.isPaused || s.requestBody.isAwaited() {
 		return false
 	}
 	isFinished := false

@@ -24,6 +24,7 @@ type Request struct {
 	IfNoneMatch    string
 	UserAgent      string
 	CDNSecret      string
+	VerifierSecret string
 	Origin         string
 	ForwardedFor   string
 	IsTLS, IsHTTP2 bool
@@ -74,6 +75,8 @@ func (r *Request) addField(name, value string) {
 		r.UserAgent = value
 	case "vaselka-cdn-secret":
 		r.CDNSecret = value
+	case "vaselka-verifier-secret":
+		r.VerifierSecret = value
 	case "x-playback-session-id":
 		r.HasPlaybackSession = true
 	case "origin":

@@ -173,6 +173,7 @@ func (w *standardWorker) runTicker(options Options) {
 		case <-ticker.C:
 			w.run(func() { w.handler.Tick(time.Now()) })
 		case <-sweeps:
+			w.run(w.abortRefusedStreams)
 			w.run(func() { w.retention.abortLargestHolders(w.listMemoryHolders(), &options) })
 		}
 	}

@@ -16,6 +16,10 @@ type standardStream struct {
 	changed   chan struct{}
 	output    standardOutput
 	isBounded bool
+	// The worker's mutex guards length, guardState and isRefused.
+	length declaredLength
+	guardState
+	isHead, isRefused bool
 	// body and buffers are what the stream keeps alive. The worker's mutex guards them.
 	body    [][]byte
 	buffers []*SharedBuffer
@@ -43,7 +47,7 @@ func (s *StandardServer) serveHTTP(writer http.ResponseWriter, httpRequest *http
 		request.addField(strings.ToLower(name), strings.Join(values, ","))
 	}
 	connection := ctx.Value(connectionKey{}).(*standardConnection)
-	stream := &standardStream{ctx: ctx, changed: make(chan struct{}, 1)}
+	stream := &standardStream{ctx: ctx, changed: make(chan struct{}, 1), isHead: request.Method == http.MethodHead}
 	defer connection.worker.run(func() { delete(connection.worker.streams, stream) })
 	connection.worker.run(func() {
 		connection.worker.streams[stream] = func() { _ = http.NewResponseController(writer).SetWriteDeadline(now) }
@@ -53,7 +57,8 @@ func (s *StandardServer) serveHTTP(writer http.ResponseWriter, httpRequest *http
 			connection.session.ServeRequest(stream, &request)
 		}
 	})
-	stream.forward(progressWriter{ResponseWriter: writer, timeout: s.options.WriteTimeout}, connection, &request)
+	waitForAccess := func() { stream.waitForAccess(connection.worker, s.options.WriteTimeout) }
+	stream.forward(progressWriter{ResponseWriter: writer, timeout: s.options.WriteTimeout, waitForAccess: waitForAccess}, connection, &request)
 }
 
 // progressWriter renews the write deadline for each piece of a body, so that only a response without progress fails.
@@ -61,11 +66,13 @@ type progressWriter struct {
 	http.ResponseWriter
 	timeout time.Duration
 	// expiry replaces the deadline, unless it is zero.
-	expiry time.Time
+	expiry        time.Time
+	waitForAccess func()
 }
 
 func (w progressWriter) Write(data []byte) (size int, err error) {
 	for piece := range slices.Chunk(data, minBatchLimit) {
+		w.waitForAccess()
 		// net/http supports deadlines with both protocols.
 		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(cmp.Or(w.expiry, time.Now().Add(w.timeout)))
 		pieceSize, err := w.ResponseWriter.Write(piece)
@@ -81,7 +88,6 @@ func (w progressWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // forward writes the stream's output until it ends or the client leaves.
 func (s *standardStream) forward(writer progressWriter, connection *standardConnection, request *Request) {
-	isHead := request.Method == http.MethodHead
 	for {
 		select {
 		case <-s.changed:
@@ -98,7 +104,7 @@ func (s *standardStream) forward(writer progressWriter, connection *standardConn
 				if source, isExpiring := output.source.(ExpiringSource); isExpiring && request.IsHTTP2 && response.status == http.StatusOK {
 					writer.expiry = source.GetExpiry()
 				}
-				if !isHead {
+				if !s.isHead {
 					connection.countOutput(max(response.bodySize, 0), output.priority)
 				}
 			}
@@ -118,7 +124,7 @@ func (s *standardStream) forward(writer progressWriter, connection *standardConn
 			writeChunks(writer, response.body)
 		}
 		writeChunks(writer, output.chunks)
-		if output.isEnded || isHead {
+		if output.isEnded || s.isHead {
 			return
 		}
 		_ = http.NewResponseController(writer).Flush()
@@ -157,7 +163,7 @@ func (s *standardStream) Respond(source ResponseSource, priority Priority) {
 }
 
 func (s *standardStream) Begin(response *Response) {
-	s.output.source = response
+	s.output.source, s.length, s.isPausable = response, newDeclaredLength(response), response.isLong()
 	s.signal()
 }
 
@@ -166,11 +172,12 @@ func (s *standardStream) Append(chunk []byte, buffer *SharedBuffer) {
 		s.buffers = append(s.buffers, buffer)
 	}
 	s.output.chunks = append(s.output.chunks, chunk)
+	s.output.isAborted = s.output.isAborted || !s.isHead && !s.length.addChunk(chunk)
 	s.signal()
 }
 
 func (s *standardStream) End() {
-	s.output.isEnded = true
+	s.output.isEnded, s.output.isAborted = true, s.output.isAborted || !s.isHead && !s.length.isComplete()
 	s.signal()
 }
 

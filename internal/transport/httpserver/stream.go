@@ -24,6 +24,8 @@ type stream struct {
 	// start is the earliest time at which the request can have arrived.
 	start     time.Time
 	nextSpare *stream
+	length    declaredLength
+	guardState
 
 	// id and sendWindow are HTTP/2 state, and requestBody is nil once the client has ended its side.
 	id          uint32
@@ -57,20 +59,23 @@ func (s *stream) Respond(source ResponseSource, priority Priority) {
 }
 
 func (s *stream) Begin(response *Response) {
-	s.source = response
+	s.source, s.length, s.isPausable = response, newDeclaredLength(response), response.isLong()
 	s.scheduleWrite()
 }
 
 func (s *stream) Append(chunk []byte, buffer *SharedBuffer) {
-	if !s.isHead && !s.isRemoved {
+	if s.isHead || s.isRemoved {
+		return
+	}
+	if s.isAborted = s.isAborted || !s.length.addChunk(chunk); !s.isAborted {
 		if buffer != nil {
 			s.buffers = append(s.buffers, buffer)
 		}
 		s.chunks = append(s.chunks, chunk)
 		s.unsentSize += len(chunk)
 		s.connection.output.ResponseCount++
-		s.scheduleWrite()
 	}
+	s.scheduleWrite()
 }
 
 func (s *stream) End() {
@@ -79,7 +84,7 @@ func (s *stream) End() {
 		s.connection.recycleStream(s)
 		return
 	}
-	s.isEnded = true
+	s.isEnded, s.isAborted = true, s.isAborted || !s.isHead && !s.length.isComplete()
 	s.scheduleWrite()
 }
 
@@ -98,7 +103,9 @@ func (s *stream) Prefetch() { prefetch.LoadValue(s) }
 
 func (s *stream) hasPriority() bool { return s.priority > PriorityNormal }
 
-func (s *stream) hasOutput() bool { return s.source != nil || s.unsentSize > 0 || s.isEnded }
+func (s *stream) hasOutput() bool {
+	return s.isAborted || !s.isPaused && (s.source != nil || s.unsentSize > 0 || s.isEnded)
+}
 
 func (s *stream) scheduleWrite() {
 	switch c := s.connection; {

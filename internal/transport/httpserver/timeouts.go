@@ -26,6 +26,9 @@ func (w *loopWorker) sweepConnections(now time.Time) {
 		}
 		c := w.connections[w.sweepIndex]
 		c.sendCredit = 0 // Its link may have slowed down.
+		if c.applyGuards() {
+			c.conn.ScheduleWrite()
+		}
 		c.checkTimeouts(now)
 		c.recordRetention()
 	}
