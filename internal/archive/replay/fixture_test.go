@@ -163,11 +163,14 @@ type fixtureHandler struct {
 	fixture *fixture
 }
 
-func (h fixtureHandler) OpenSession(httpserver.Connection) httpserver.Session {
-	return fixtureSession(h)
+func (h fixtureHandler) OpenSession(connection httpserver.Connection) httpserver.Session {
+	return fixtureSession{h, connection}
 }
 
-type fixtureSession fixtureHandler
+type fixtureSession struct {
+	fixtureHandler
+	connection httpserver.Connection
+}
 
 func (fixtureSession) IsAdmitted() bool { return false }
 
@@ -175,7 +178,7 @@ func (fixtureSession) Close() {}
 
 func (s fixtureSession) ServeRequest(stream httpserver.Stream, request *httpserver.Request) {
 	parsed := frontend.NewReplayRequest(request, frontend.ParseReplayPath(request.Path), testID.ChannelID)
-	parsed.CheckAccess = s.fixture.refusal.Load
+	parsed.CheckAccess, parsed.Client.Connection = s.fixture.refusal.Load, s.connection
 	if response := s.ReplayWorker.ServeRequest(stream, parsed); response != nil {
 		stream.Respond(response, httpserver.PriorityHigh)
 	}

@@ -17,6 +17,7 @@ import (
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 	"vaselka/internal/media/fmp4"
+	"vaselka/internal/transport/clientshare"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -92,7 +93,7 @@ func (s *Service) loadThumbnail(ctx context.Context, recording *archive.Recordin
 	dueCount, _ := slices.BinarySearch(times, times[0]+offsetTicks+1)
 	key := thumbnailKey{mediaKey{id: recording.ID, rung: selected.rung, segmentName: getSegmentName(segment)}, max(dueCount-1, 0), request.rung == ""}
 	return s.loadResponse(ctx, key, func(ctx context.Context) ([]httpserver.Field, []byte, error) {
-		image, err := s.thumbnails.decodePicture(ctx, times[key.pictureIndex], key.isScaled, func() ([]byte, error) {
+		image, err := s.thumbnails.decodePicture(ctx, request.Client, times[key.pictureIndex], key.isScaled, func() ([]byte, error) {
 			return s.readFromKeyframe(ctx, recording, segment, selected)
 		})
 		return buildFields("image/jpeg", mediaLifetime), image, err
@@ -137,27 +138,21 @@ func (s *Service) readFromKeyframe(ctx context.Context, recording *archive.Recor
 	return file, nil
 }
 
-// thumbnailDecoder runs ffmpeg. Its channels are semaphores.
-type thumbnailDecoder struct{ admitted, running chan struct{} }
+// thumbnailDecoder runs ffmpeg.
+type thumbnailDecoder struct{ processes *clientshare.Semaphore }
 
 func newThumbnailDecoder() *thumbnailDecoder {
-	return &thumbnailDecoder{make(chan struct{}, maxDecoderCount+maxWaitingCount), make(chan struct{}, maxDecoderCount)}
+	return &thumbnailDecoder{clientshare.NewSemaphore(maxDecoderCount, maxWaitingCount)}
 }
 
 // decodePicture returns as a JPEG image the picture with the given presentation time, of the file that readFile returns.
-func (d *thumbnailDecoder) decodePicture(ctx context.Context, presentationTime int64, isScaled bool, readFile func() ([]byte, error)) ([]byte, error) {
-	select {
-	case d.admitted <- struct{}{}:
-		defer func() { <-d.admitted }()
-	default:
+func (d *thumbnailDecoder) decodePicture(
+	ctx context.Context, client clientshare.Client, presentationTime int64, isScaled bool, readFile func() ([]byte, error),
+) ([]byte, error) {
+	if !d.processes.Acquire(ctx, client) {
 		return nil, errTooManyThumbnails
 	}
-	select {
-	case d.running <- struct{}{}:
-		defer func() { <-d.running }()
-	case <-ctx.Done():
-		return nil, errTooManyThumbnails
-	}
+	defer d.processes.Release()
 	file, err := readFile()
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/transport/clientshare"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -24,19 +25,24 @@ const (
 	expectedSize = 128 << 10
 )
 
-var overloadedResponse = frontend.NewRetryLater(frontend.ReasonOverloaded, "live viewers leave this edge no capacity for recordings")
+var (
+	overloadedResponse       = frontend.NewRetryLater(frontend.ReasonOverloaded, "live viewers leave this edge no capacity for recordings")
+	tooManyRequestsResponse  = frontend.NewRetryLater(frontend.ReasonOverloaded, "this edge has too many requests for recordings")
+	tooManyDownloadsResponse = frontend.NewRetryLater(frontend.ReasonOverloaded, "this edge has too many downloads of clips")
+)
 
-// worker implements frontend.ReplayWorker. It starts loads in the order of their arrival, while the allowance lasts.
+// worker implements frontend.ReplayWorker. It starts loads in the order of its queue, while the allowance lasts.
 // They run on other goroutines.
 type worker struct {
 	service   *Service
 	server    httpserver.Worker
 	readLink  func() httpserver.Link
 	allowance allowance
-	queue     []*exchange
-	// downloads holds the clips that wait for their clients. downloadCount includes those that are queued or loading.
-	downloads                []*exchange
-	loadCount, downloadCount int
+	queue     clientshare.Queue[*exchange]
+	// downloads holds the clips that wait for their clients. slotHolders includes those that are queued or loading, oldest first.
+	downloads, slotHolders []*exchange
+	slotCounter            clientshare.Counter
+	loadCount              int
 }
 
 // exchange is a request whose response is not complete.
@@ -46,6 +52,8 @@ type exchange struct {
 	deadline time.Time
 	// readChunk is nil until the head of a long response has been sent.
 	readChunk func(context.Context) ([]byte, bool, error)
+	// isAborted reports a download whose stream must not be used any more, although a queue or a load may still hold it.
+	isAborted bool
 }
 
 // NewWorker returns the state for one worker of an edge. readLink returns that worker's share of the link.
@@ -54,33 +62,40 @@ func (s *Service) NewWorker(server httpserver.Worker, readLink func() httpserver
 }
 
 // ServeRequest implements frontend.ReplayWorker.
-func (w *worker) ServeRequest(stream httpserver.Stream, original frontend.ReplayRequest) (response *httpserver.Response) {
+func (w *worker) ServeRequest(stream httpserver.Stream, original frontend.ReplayRequest) *httpserver.Response {
 	request, err := parseRequest(original)
-	switch {
-	case err != nil:
-		response = w.service.describeError(err)
-	case len(w.queue) >= maxQueuedCount:
-		response = overloadedResponse
-	default:
-		w.queue = append(w.queue, &exchange{stream: stream, request: request, deadline: time.Now().Add(queueTimeout)})
-		w.startLoads()
-		return nil
+	if err != nil {
+		response := w.service.describeError(err)
+		w.service.countResponse(response)
+		return response
 	}
-	w.service.countResponse(response)
-	return response
+	w.queue.Push(request.Client, &exchange{stream: stream, request: request, deadline: time.Now().Add(queueTimeout)})
+	if w.startLoads(); w.queue.Len() > maxQueuedCount {
+		w.shortenQueue()
+	}
+	return nil
+}
+
+// shortenQueue refuses the last request, or postpones the last chunk of a clip.
+func (w *worker) shortenQueue() {
+	if last := w.queue.PopLast(); last.readChunk == nil {
+		w.failExchange(last, tooManyRequestsResponse)
+	} else {
+		w.downloads = append(w.downloads, last)
+	}
 }
 
 // Tick implements frontend.ReplayWorker.
 func (w *worker) Tick(now time.Time) {
 	w.allowance.update(now, w.server.Usage(), w.readLink())
 	isAbandoned := func(pending *exchange) bool {
-		if !pending.stream.IsCanceled() && now.Before(pending.deadline) {
+		if !pending.isAborted && !pending.stream.IsCanceled() && now.Before(pending.deadline) {
 			return false
 		}
 		w.failExchange(pending, overloadedResponse)
 		return true
 	}
-	w.queue = slices.DeleteFunc(w.queue, isAbandoned)
+	w.queue.DeleteFunc(isAbandoned)
 	w.downloads = slices.DeleteFunc(w.downloads, func(download *exchange) bool { return isAbandoned(download) || w.resumeDownload(download) })
 	w.startLoads()
 }
@@ -92,7 +107,7 @@ func (w *worker) resumeDownload(download *exchange) bool {
 	}
 	switch refusal := download.request.CheckAccess(); {
 	case refusal == nil:
-		w.queue = append(w.queue, download)
+		w.queue.Push(download.request.Client, download)
 	case refusal.Status() == http.StatusServiceUnavailable:
 		return false
 	default:
@@ -102,12 +117,10 @@ func (w *worker) resumeDownload(download *exchange) bool {
 }
 
 func (w *worker) startLoads() {
-	for len(w.queue) > 0 && w.allowance.size > 0 && w.loadCount < maxLoadCount {
-		next := w.queue[0]
-		w.queue[0], w.queue = nil, w.queue[1:]
+	for w.queue.Len() > 0 && w.allowance.size > 0 && w.loadCount < maxLoadCount {
 		w.loadCount++
 		w.allowance.size -= requestCost + expectedSize
-		go w.runLoad(next)
+		go w.runLoad(w.queue.PopFirst())
 	}
 }
 
@@ -134,7 +147,7 @@ func (w *worker) runLoad(pending *exchange) {
 	w.server.Post(func() {
 		w.loadCount--
 		w.allowance.size += expectedSize
-		if result.response == nil || w.sendHead(pending, result) {
+		if !pending.isAborted && (result.response == nil || w.sendHead(pending, result)) {
 			w.sendChunk(pending, chunk, isLast)
 		}
 		w.startLoads()
@@ -154,10 +167,9 @@ func (w *worker) sendHead(pending *exchange, result reply) bool {
 		w.service.countResponse(result.response)
 		pending.stream.SetGuard(httpserver.GuardFunc(pending.request.CheckAccess))
 		pending.stream.Respond(result.response, httpserver.PriorityNormal)
-	case w.downloadCount >= maxDownloadCount:
-		w.failExchange(pending, overloadedResponse)
+	case !w.acquireSlot(pending):
+		w.failExchange(pending, tooManyDownloadsResponse)
 	default:
-		w.downloadCount++
 		w.service.countResponse(result.response)
 		pending.readChunk = result.readChunk
 		pending.stream.SetGuard(httpserver.GuardFunc(pending.request.CheckAccess))
@@ -167,12 +179,38 @@ func (w *worker) sendHead(pending *exchange, result reply) bool {
 	return false
 }
 
+// acquireSlot reports whether download may start. A full worker aborts the newest download of the client with the highest usage,
+// unless that is the client of download.
+func (w *worker) acquireSlot(download *exchange) bool {
+	w.slotHolders = append(w.slotHolders, download)
+	if w.slotCounter.Add(download.request.Client, 1); len(w.slotHolders) <= maxDownloadCount {
+		return true
+	}
+	heaviest := download
+	for _, holder := range slices.Backward(w.slotHolders) {
+		if w.slotCounter.MeasureUsage(holder.request.Client) > w.slotCounter.MeasureUsage(heaviest.request.Client) {
+			heaviest = holder
+		}
+	}
+	if heaviest == download {
+		w.releaseSlot(download)
+		return false
+	}
+	w.failExchange(heaviest, tooManyDownloadsResponse)
+	return true
+}
+
+func (w *worker) releaseSlot(download *exchange) {
+	w.slotHolders = slices.DeleteFunc(w.slotHolders, func(holder *exchange) bool { return holder == download })
+	w.slotCounter.Add(download.request.Client, -1)
+}
+
 func (w *worker) sendChunk(download *exchange, chunk []byte, isLast bool) {
 	w.allowance.size -= float64(len(chunk))
 	w.service.sentSize.Add(float64(len(chunk)))
 	download.stream.Append(chunk, nil)
 	if isLast {
-		w.downloadCount--
+		w.releaseSlot(download)
 		download.stream.End()
 		return
 	}
@@ -182,11 +220,14 @@ func (w *worker) sendChunk(download *exchange, chunk []byte, isLast bool) {
 
 // failExchange sends an error, or aborts a response that has begun.
 func (w *worker) failExchange(pending *exchange, response *httpserver.Response) {
-	if pending.readChunk != nil {
-		w.downloadCount--
+	switch {
+	case pending.isAborted:
+	case pending.readChunk != nil:
+		w.releaseSlot(pending)
+		pending.isAborted = true
 		pending.stream.Abort()
-		return
+	default:
+		w.service.countResponse(response)
+		pending.stream.Respond(response, httpserver.PriorityHigh)
 	}
-	w.service.countResponse(response)
-	pending.stream.Respond(response, httpserver.PriorityHigh)
 }

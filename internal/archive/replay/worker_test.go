@@ -3,6 +3,7 @@ package replay
 import (
 	"context"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"sync"
@@ -118,4 +119,55 @@ func TestRequestsThatWaitForADateDoNotBlockOthers(t *testing.T) {
 		}
 	}
 	assert.Positive(t, servedCount, "the remaining requests have waited")
+}
+
+// newStalledClient returns a client with one HTTP/2 connection, on which a response stops after 16 KiB until it is read.
+func newStalledClient(t *testing.T) *http.Client {
+	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 16 << 10}}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	t.Cleanup(transport.CloseIdleConnections)
+	return &http.Client{Transport: transport}
+}
+
+// startDownload repeats a request that a busy machine has refused.
+func (f *fixture) startDownload(client *http.Client, name string) io.Reader {
+	for deadline := time.Now().Add(10 * time.Second); ; {
+		response, err := client.Get(f.baseURL + name)
+		require.NoError(f, err)
+		f.Cleanup(func() { response.Body.Close() })
+		if response.StatusCode != http.StatusServiceUnavailable || time.Now().After(deadline) {
+			require.Equal(f, http.StatusOK, response.StatusCode)
+			return response.Body
+		}
+	}
+}
+
+func TestStalledDownloadsOfOneClientYieldToAnother(t *testing.T) {
+	f := startFixture(t, "", newLargeLog(t))
+	var newestBodies []io.Reader
+	for range 2 {
+		client := newStalledClient(t)
+		for range maxDownloadCount/2 - 1 {
+			f.startDownload(client, frontend.ClipName)
+		}
+		newestBodies = append(newestBodies, f.startDownload(client, frontend.ClipName))
+	}
+	_, err := io.Copy(io.Discard, f.startDownload(newStalledClient(t), frontend.ClipName))
+	require.NoError(t, err)
+	_, err = io.Copy(io.Discard, newestBodies[1])
+	require.Error(t, err, "one download has yielded")
+	_, err = io.Copy(io.Discard, newestBodies[0])
+	require.NoError(t, err)
+}
+
+func TestRefusalEndsQueuedSegments(t *testing.T) {
+	for _, serverKind := range []string{httpserver.KindStandard, httpserver.DefaultKind()} {
+		f := startFixture(t, serverKind, newLargeLog(t))
+		body := f.startDownload(newStalledClient(t), "144p/5.m4s")
+		f.refusal.Store(frontend.ChannelSuspendedResponse)
+		time.Sleep(100 * time.Millisecond) // The server repeats a check after 50 ms.
+		size, err := io.Copy(io.Discard, body)
+		require.Error(t, err)
+		require.Less(t, size, int64(64<<10))
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/transport/clientshare"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -23,6 +24,7 @@ func (s *session) startReplayRequest(stream httpserver.Stream, request *httpserv
 		shared.isMedia, shared.isReusable = slices.Contains([]string{".m4s", ".mp4", ".jpg", ".vtt"}, path.Ext(target.Resource)), true
 	}
 	parsed, copied := frontend.NewReplayRequest(request, target, entry.ID), *request
+	parsed.Client = clientshare.Client{Source: clientshare.IdentifySource(s.connection.ReadPeerAddress()), Connection: s}
 	// A recording has no writer whose barriers state the channel's privacy, so only a recent catalog allows it.
 	// A download outlasts its token's expiry, but no change of access.
 	parsed.CheckAccess = func() *httpserver.Response {

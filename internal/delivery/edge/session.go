@@ -14,6 +14,7 @@ import (
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/clientshare"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -176,7 +177,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		}
 		s.shard.edge.metrics.observePlayerReport(report)
 		if report.HasStalled = report.HasStalled && s.viewer.AcceptStall(now.Sub(s.shard.edge.startTime)); report.HasStalled {
-			report.Source = admission.IdentifySource(s.connection.ReadPeerAddress())
+			report.Source = clientshare.IdentifySource(s.connection.ReadPeerAddress())
 		}
 		list.channel.playerReports.Add(report, now)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vaselka/internal/delivery/token"
+	"vaselka/internal/transport/clientshare"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -40,6 +41,8 @@ type ReplayRequest struct {
 	// Resource starts with the broadcast's ID.
 	Resource, Query, Range, UserAgent string
 	IsHead, AcceptsGzip               bool
+	// Client has a share of the worker's limited resources. A router does not set it.
+	Client clientshare.Client
 	// CheckAccess returns a refusal if the authorization no longer holds, and otherwise nil. It must be called on the request's worker.
 	CheckAccess func() *httpserver.Response
 }

@@ -23,9 +23,9 @@ type loopWorker struct {
 	connections     []*connection
 	streamCount     int
 	sweepIndex      int
-	// overdueStreamCount and memoryHolders cover the connections up to sweepIndex.
+	// overdueConnections and memoryHolders cover the connections up to sweepIndex.
 	memoryHolders      []memoryHolder
-	overdueStreamCount int
+	overdueConnections []overdueConnection
 	retention          retentionBudget
 	isDraining         bool
 	isOverloaded       bool

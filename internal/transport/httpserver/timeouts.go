@@ -1,6 +1,12 @@
 package httpserver
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"vaselka/internal/transport/clientshare"
+)
 
 const (
 	// sweepPeriod is the time in which every connection's timeouts are checked once.
@@ -22,7 +28,8 @@ func (w *loopWorker) sweepConnections(now time.Time) {
 	for range (len(w.connections) + tickCount - 1) / tickCount {
 		if w.sweepIndex++; w.sweepIndex >= len(w.connections) {
 			w.retention.abortLargestHolders(w.memoryHolders, &w.options)
-			w.sweepIndex, w.overdueStreamCount, w.memoryHolders = 0, 0, nil
+			w.limitOverdueStreams()
+			w.sweepIndex, w.overdueConnections, w.memoryHolders = 0, nil, nil
 		}
 		c := w.connections[w.sweepIndex]
 		c.sendCredit = 0 // Its link may have slowed down.
@@ -77,11 +84,39 @@ func (c *connection) updateProgress(now time.Time) (hasOutput bool) {
 	return len(c.streams) > 0 || c.progress.acknowledgedSize < c.conn.WrittenSize()
 }
 
+// overdueConnection is a connection whose oldest request has outlasted Options.WriteTimeout.
+type overdueConnection struct {
+	*connection
+	client      clientshare.Client
+	streamCount int
+}
+
 func (c *connection) checkOverdueOutput(now time.Time) {
-	count := c.worker.overdueStreamCount + len(c.streams)
-	if now.Sub(c.progress.time) > c.worker.options.WriteTimeout || count > maxOverdueStreamCount {
+	if now.Sub(c.progress.time) > c.worker.options.WriteTimeout {
 		c.reset(closeWriteTimeout)
-	} else {
-		c.worker.overdueStreamCount = count
+		return
+	}
+	client := clientshare.Client{Source: clientshare.IdentifySource(c.ReadPeerAddress()), Connection: c}
+	c.worker.overdueConnections = append(c.worker.overdueConnections, overdueConnection{c, client, len(c.streams)})
+}
+
+// limitOverdueStreams keeps the overdue connections of the clients with the lowest usage, up to maxOverdueStreamCount.
+func (w *loopWorker) limitOverdueStreams() {
+	var counter clientshare.Counter
+	for _, overdue := range w.overdueConnections {
+		counter.Add(overdue.client, overdue.streamCount)
+	}
+	slices.SortStableFunc(w.overdueConnections, func(a, b overdueConnection) int {
+		return cmp.Compare(counter.MeasureUsage(a.client), counter.MeasureUsage(b.client))
+	})
+	keptCount := 0
+	for _, overdue := range w.overdueConnections {
+		switch {
+		case overdue.conn.IsClosed():
+		case keptCount+overdue.streamCount <= maxOverdueStreamCount:
+			keptCount += overdue.streamCount
+		default:
+			overdue.reset(closeWriteTimeout)
+		}
 	}
 }

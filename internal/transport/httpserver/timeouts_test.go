@@ -137,3 +137,24 @@ func TestOverdueRequestsAreBoundedInSpiteOfProgress(t *testing.T) {
 	}
 	require.Equal(t, 1, failureCount)
 }
+
+func TestOverdueRequestsOfOneClientYieldToAnother(t *testing.T) {
+	const writeTimeout = time.Minute
+	server := startServer(t, true, Options{WriteTimeout: writeTimeout, TickInterval: time.Hour})
+	var clients []*frameClient
+	for _, requestCount := range []uint32{maxOverdueStreamCount / 2, maxOverdueStreamCount / 2, 1} {
+		client := server.dialFrames(http2.Setting{ID: http2.SettingInitialWindowSize})
+		for index := range requestCount {
+			client.writeRequest(2*index+1, "/data?1000")
+		}
+		client.readDataUntilPing()
+		clients = append(clients, client)
+	}
+	sweepTime := time.Now().Add(writeTimeout)
+	for range 3 {
+		server.run(func() { server.worker.(*loopWorker).sweepConnections(sweepTime) })
+	}
+	server.waitForClose(closeWriteTimeout)
+	_ = clients[2].WriteWindowUpdate(1, 1000)
+	require.Equal(t, map[uint32]int{1: 1000}, clients[2].readDataUntilPing())
+}

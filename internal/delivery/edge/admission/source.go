@@ -5,13 +5,13 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"time"
+
+	"vaselka/internal/transport/clientshare"
 )
 
 const (
 	// sourceCount is the size of a hash table without keys. Addresses that collide count as one.
 	sourceCount = 1 << 16
-	// sourcePrefixLength is that of the largest IPv6 network that is usually assigned to one subscriber.
-	sourcePrefixLength = 48
 
 	// A source may report one stall per stallInterval for each of its viewers, or per idleStallInterval if it has none.
 	stallInterval     = 2 * time.Second
@@ -30,16 +30,8 @@ type sourceTable struct {
 	sources [sourceCount]source
 }
 
-// IdentifySource returns the same bytes for all addresses of one client.
-func IdentifySource(address netip.Addr) [16]byte {
-	if address = address.Unmap(); address.Is6() {
-		address = netip.PrefixFrom(address, sourcePrefixLength).Masked().Addr()
-	}
-	return address.As16()
-}
-
 func (t *sourceTable) findSource(address netip.Addr) *source {
-	return &t.sources[maphash.Comparable(t.seed, IdentifySource(address))%sourceCount]
+	return &t.sources[maphash.Comparable(t.seed, clientshare.IdentifySource(address))%sourceCount]
 }
 
 // AcceptStall reports whether a stall that the connection has reported counts. The limit belongs to its source, so
