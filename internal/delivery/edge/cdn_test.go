@@ -255,3 +255,13 @@ func TestEarlyRequestLeavesNoErrorInACache(t *testing.T) {
 		})
 	}
 }
+
+func TestCacheIsRefusedMediaLongBeforeItIsDue(t *testing.T) {
+	runShieldFixture(t, Config{}, func(f *fixture) {
+		near, far := f.getThroughCDN(sharedPrefix+mediaPath+"109.4.m4s"), f.getThroughCDN(sharedPrefix+mediaPath+"110.0.m4s")
+		f.requireHeld(far) // The edge may be behind another one.
+		f.confirm()
+		require.Equal(f, frontend.ReasonNotReady, far.getField(frontend.ReasonHeader))
+		f.requireHeld(near)
+	})
+}

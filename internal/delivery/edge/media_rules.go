@@ -172,6 +172,10 @@ func (w *waiter) evaluateMissingRecord(current *snapshot, index int) outcome {
 	case index > 0 && window[index-1].Timeline != timeline && current.isConfirmedAfter(w.arrival):
 		// A client can only know a timeline that had begun, and this one is not current, so it will never grow.
 		return w.fail(missingMediaResponse)
+	case w.viewer.IsCache() && current.isConfirmedAfter(w.arrival) && current.playlists != nil &&
+		!current.playlists.listsPosition(w.resource.Position) && current.playlists.isTooFarAhead(w.resource.Position):
+		// The hold could end just before the media exists, and some CDNs keep every 503 for a second.
+		return w.fail(notReadyResponse)
 	}
 	return outcomeHeld
 }
