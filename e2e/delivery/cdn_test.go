@@ -150,12 +150,17 @@ func TestStockClientPlaysThroughOrdinaryCaches(t *testing.T) {
 		}
 	})
 
-	// A whole segment that has not begun takes longer than the edge holds a request.
+	// Only a late source gives a shared answer. That to a request which came too early would hide the playlist from others.
 	t.Run("waiting players share one retry-later", func(t *testing.T) {
 		const viewerCount = 100
 		_, text := harness.FetchURL(t, playlistURL)
 		sequence, err := strconv.Atoi(regexp.MustCompile(`PRELOAD-HINT.*/(\d+)\.\d\.m4s`).FindStringSubmatch(text)[1])
 		require.NoError(t, err)
+		for _, origin := range cluster.ListNodes(topology.RoleOrigin) {
+			require.NoError(t, origin.Signal(syscall.SIGSTOP))
+			t.Cleanup(func() { assert.NoError(t, origin.Signal(syscall.SIGCONT)) })
+		}
+		harness.WaitForAnswer(t, playlistURL, http.StatusServiceUnavailable, "unconfirmed")
 		target := playlistURL + "&attempt=0&_HLS_msn=" + strconv.Itoa(sequence+1)
 		countMisses := func() int64 {
 			counts, err := chain[0].ReadCounts()
