@@ -56,12 +56,12 @@ func OpenShared(rawURL string, config SharedConfig) (*SharedStore, error) {
 }
 
 // readIdentity returns "" if the store has none.
-func (s *SharedStore) readIdentity(ctx context.Context) (string, error) {
-	data, _, err := s.store.Get(context.WithValue(ctx, durableReadKey{}, nil), s.IdentityKey)
+func (s *SharedStore) readIdentity(ctx context.Context) (string, Version, error) {
+	data, version, err := s.store.Get(context.WithValue(ctx, durableReadKey{}, nil), s.IdentityKey)
 	if errors.Is(err, ErrNotFound) {
-		return "", nil
+		return "", "", nil
 	}
-	return strings.TrimSpace(string(data)), err
+	return strings.TrimSpace(string(data)), version, err
 }
 
 func (s *SharedStore) hasLegacyObjects(ctx context.Context) bool {
@@ -96,7 +96,7 @@ func (s *SharedStore) readOrCreateIdentity(ctx context.Context) (string, error) 
 	if expected := s.expectedIdentity.Load(); expected != nil {
 		return *expected, nil
 	}
-	identity, err := s.readIdentity(ctx)
+	identity, version, err := s.readIdentity(ctx)
 	if err != nil || identity != "" {
 		return identity, err
 	}
@@ -107,18 +107,20 @@ func (s *SharedStore) readOrCreateIdentity(ctx context.Context) (string, error) 
 			return "", err
 		}
 	}
+	// A restore or another node may have registered one before that check.
+	if identity, err = s.Registry.ReadIdentity(ctx); err != nil || identity != "" {
+		return identity, err
+	}
 	identity = rand.Text()
-	if _, err = s.store.CompareAndSwap(ctx, s.IdentityKey, "", []byte(identity+"\n")); errors.Is(err, ErrConflict) {
-		if identity, err = s.readIdentity(ctx); err == nil && identity == "" {
-			err = fmt.Errorf("%s is empty, expected an identity", s.IdentityKey)
-		}
+	if _, err = s.store.CompareAndSwap(ctx, s.IdentityKey, version, []byte(identity+"\n")); errors.Is(err, ErrConflict) {
+		return s.readOrCreateIdentity(ctx)
 	}
 	return identity, err
 }
 
 // verifyIdentity returns an error, which never wraps ErrNotFound or ErrConflict, unless the store is the expected one.
 func (s *SharedStore) verifyIdentity(ctx context.Context) error {
-	actual, err := s.readIdentity(ctx)
+	actual, _, err := s.readIdentity(ctx)
 	if err != nil {
 		return err
 	}

@@ -100,6 +100,23 @@ func TestStoreOfAnEarlierReleaseWorksAndGetsAnIdentity(t *testing.T) {
 	require.Equal(t, registry.identity+"\n", string(data))
 }
 
+// restoredRegistry gets its identity during CheckCreation.
+type restoredRegistry struct{ testRegistry }
+
+func (r *restoredRegistry) CheckCreation(context.Context) error {
+	r.identity = "restored"
+	return nil
+}
+
+func TestIdentityThatIsRegisteredMeanwhileIsExpected(t *testing.T) {
+	directory := t.TempDir()
+	store := openShared(t, directory, new(restoredRegistry))
+	require.NoError(t, store.EstablishIdentity(t.Context()))
+	requireUnavailable(t, store)
+	require.NoError(t, os.WriteFile(directory+"/identity", []byte("restored\r\n"), 0o600))
+	require.NoError(t, store.Put(t.Context(), "a/1"))
+}
+
 func openTestBucket(t *testing.T, handler http.Handler) objectstore.Store {
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")

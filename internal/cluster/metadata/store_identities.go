@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"context"
-	"errors"
 	"strings"
 )
 
@@ -64,11 +63,5 @@ func (r StoreRegistry) RegisterIdentity(ctx context.Context, identity string) (s
 
 // CheckCreation fails while a restore may still bring the entry.
 func (r StoreRegistry) CheckCreation(ctx context.Context) error {
-	if err := NewChannels(r.table.client).CheckPopulated(ctx); err != nil {
-		return err
-	}
-	if identity, err := r.ReadIdentity(ctx); err != nil || identity == "" {
-		return err
-	}
-	return errors.New("the store's identity has just been registered")
+	return NewChannels(r.table.client).CheckPopulated(ctx)
 }
