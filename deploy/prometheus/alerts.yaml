@@ -235,10 +235,19 @@ groups:
           summary: Recordings are {{ $value | humanizeDuration }} behind. The archivers' logs have the store's errors.
 
       - alert: VaselkaArchiveSpoolFull
-        expr: vaselka_archive_spool_bytes / vaselka_archive_spool_limit_bytes > 0.8 or increase(vaselka_archive_dropped_segments_total[5m]) > 0
+        expr: >-
+          vaselka_archive_spool_bytes / vaselka_archive_spool_limit_bytes > 0.8 or increase(vaselka_archive_dropped_segments_total[5m]) > 0
+          or vaselka_origin_spool_bytes / vaselka_origin_spool_limit_bytes > 0.8 or increase(vaselka_origin_spool_dropped_segments_total[5m]) > 0
         labels: { severity: page }
         annotations:
           summary: "The spool of {{ $labels.instance }} is nearly full, or it has dropped media. Recordings are about to get gaps."
+
+      - alert: VaselkaArchiveErrors
+        expr: increase(vaselka_archive_errors_total[5m]) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Uploads, expiries or deletions of {{ $labels.instance }} keep failing. Its log has the errors."
 
       - alert: VaselkaRecordingGap
         expr: sum(increase(vaselka_archive_missing_segments_total[15m])) > 0

@@ -178,6 +178,24 @@ tests:
           - { value: 1, labels: 'ALERTS{alertname="VaselkaArchiveBacklog",alertstate="firing",severity="warning"}' }
           - { value: 1, labels: 'ALERTS{alertname="VaselkaArchiveSpoolFull",alertstate="firing",instance="a1",severity="page"}' }
 
+  - name: an origin's full spool pages, and an archiver's lasting errors warn
+    interval: 1m
+    input_series:
+      - { series: 'vaselka_origin_spool_dropped_segments_total{instance="o1"}', values: 0x1 5x20 }
+      - { series: 'vaselka_origin_spool_bytes{instance="o2"}', values: 0x1 90 0x20 }
+      - { series: 'vaselka_origin_spool_limit_bytes{instance="o2"}', values: 100x22 }
+      - { series: 'vaselka_archive_errors_total{instance="a1"}', values: 0+1x22 }
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 2m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaArchiveSpoolFull",alertstate="firing",instance="o1",severity="page"}' }
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaArchiveSpoolFull",alertstate="firing",instance="o2",severity="page"}' }
+      - expr: ALERTS
+        eval_time: 20m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaArchiveErrors",alertstate="firing",instance="a1",severity="warning"}' }
+
   - name: lasting refusals of recordings warn
     interval: 1m
     input_series:

@@ -48,7 +48,7 @@ func (h *Header) VisitFields(f *codec.Fields) {
 	codec.List(f, 25, &h.Captions, (*Caption).VisitFields)
 	f.Message(30, h.PreviousEnd.VisitFields)
 	codec.Bounded(f, 31, &h.ViewerCount, math.MaxInt32)
-	f.Bool(32, &h.HasViewerCount)
+	f.Bool(32, &h.IsDescribed)
 	codec.Uint(f, 33, &h.ChannelID)
 	codec.Uint(f, 34, &h.UnrecordedRungs)
 	f.Unknown(&h.unknownFields)

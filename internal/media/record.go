@@ -111,12 +111,13 @@ type Header struct {
 	// BroadcastID is set in part 0, and EndReason in the end of a broadcast that nobody has asked to end. The log sets both.
 	BroadcastID TimelineID
 	EndReason   string
-	// ViewerCount is the edges' count when part 0 was appended, if HasViewerCount is set.
-	ViewerCount    int
-	HasViewerCount bool
-	// ChannelID and UnrecordedRungs are set in part 0, so that a stored segment can be recorded without the channel's state.
-	ChannelID       uint64
+	// IsDescribed reports that the writer has set ViewerCount and UnrecordedRungs, as it does in part 0. They are the edges' count and
+	// the channel's setting at that time, so that every node records the segment alike, however late and whatever its cache has.
+	IsDescribed     bool
+	ViewerCount     int
 	UnrecordedRungs RungSet
+	// ChannelID is set in part 0 by the log.
+	ChannelID uint64
 	// PreviousEnd is set in part 0 once the log has proven where the broadcast's previous timeline ends.
 	PreviousEnd TimelineEnd
 	// ResumeState is the packager's own encoding of the encoder session and the next frame that it expects.

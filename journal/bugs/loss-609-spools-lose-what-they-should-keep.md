@@ -1,6 +1,6 @@
 # LOSS-609: spools lose what they should keep
 
-Found by independent tests of recording and of disks, by an independent record of clients' requests under faults, and in the project's own notes.
+Found by independent tests of recording, of disks, of the log and of the operator's tools, by an independent record of clients' requests under faults, and in the project's own notes.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
@@ -13,6 +13,9 @@ Found by independent tests of recording and of disks, by an independent record o
 | Segments shorter than a second did not fit into a gap across timelines. | It reserved one number a second. | It reserves two, since a segment lasts at least 0.5 s. The second is a spare, with no duration and no count. | `TestGapsOfAnySegmentDurationAreMarkedUntilEverySegmentHasArrived` |
 | With 2 s segments, 13 gaps stayed after every segment had returned. | Nothing removed surplus placeholders. | They become spares once their neighbours are [provably contiguous](loss-603-unmarked-holes-in-recordings.md). | The same |
 | After a restart of both archivers, `viewer_seconds` was 400 to 520 for 1,160. | Old segments were charged for the present audience. | Part 0 carries the writer's viewer count, which applies to a segment that an archiver sees late. | `TestSegmentsThatAreRecordedLateHaveTheAudienceOfTheirTime` |
+| An archiver without etcd recorded with old settings, and its segments without media displaced the other's. | Each archiver chose the rungs from its own cache. | The writer chooses them, in part 0, so all copies of a segment are equal. Preferring the copy with more rungs would ignore `history_only`. | `TestArchiverWithOutdatedSettingsRecordsTheWritersRungs` |
+| An origin that was replaced took the only copy of 17 segments with it. | Its drain ignored the spool. | The drain waits for archivers, or else gives every chunk to another origin. If neither works, it logs an error, as an archiver's does. | `TestOriginsThatAreReplacedOneByOnePassTheirSpoolsOn` |
+| Origins dropped 186 segments from full spools, and nobody was paged. | The alert read only the archivers' metrics. | It reads the origins' too. An archiver's lasting errors warn. | `alerts_test.yaml` |
 
 ## Cost
 

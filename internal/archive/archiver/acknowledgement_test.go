@@ -97,6 +97,47 @@ func TestNewOriginRecordsWhileArchiversAreAwayAndItsSpoolOutlastsItsDisk(t *test
 	})
 }
 
+func TestOriginsThatAreReplacedOneByOnePassTheirSpoolsOn(t *testing.T) {
+	runClusterWithOrigins(t, []string{originName, "second", "third"}, func(c *testCluster, origins []*testOrigin) {
+		origins[0].start(1 << 30)
+		c.startNodes(c.nodes...)
+		c.broadcastFor(10 * time.Second)
+		c.killArchivers()
+		c.broadcastFor(30 * time.Second)
+		c.endBroadcast()
+		origins[0].stopWriter()
+		c.releaseChannel()
+		time.Sleep(30 * time.Second)
+		for index, successor := range origins[1:] {
+			successor.startProcess(successor.files, 1<<30)
+			origins[index].spool.Drain(c.t.Context())
+			origins[index].kill()
+		}
+		c.startNodes(c.nodes...)
+		time.Sleep(2 * time.Minute)
+		c.requireNoMissingSegment()
+	})
+}
+
+func TestArchiverWithOutdatedSettingsRecordsTheWritersRungs(t *testing.T) {
+	for _, isHistoryOnly := range []bool{false, true} {
+		runCluster(t, 1, func(c *testCluster) {
+			c.channel.Settings.IsHistoryOnly = !isHistoryOnly
+			outdated := c.getChannel()
+			c.cachedChannel = &outdated
+			c.channel.Settings.IsHistoryOnly = isHistoryOnly
+			c.startNodes(c.nodes...)
+			c.broadcastFor(10 * time.Second)
+			c.endBroadcast()
+			if time.Sleep(5 * time.Second); isHistoryOnly {
+				require.False(t, c.readRecording().HasMedia())
+			} else {
+				c.requireNoMissingSegment()
+			}
+		})
+	}
+}
+
 func TestOriginDrainEndsWithTheReportAndSpoolsNothing(t *testing.T) {
 	runClusterWithOrigins(t, []string{"predecessor", originName}, func(c *testCluster, origins []*testOrigin) {
 		origins[1].startProcess(origins[1].files, 1<<30)

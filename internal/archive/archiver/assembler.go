@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vaselka/internal/archive"
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 )
@@ -60,10 +61,17 @@ type takenSegment struct {
 	isLate bool
 }
 
+// selectRecordedRungs follows the writer's description in first, which is a part 0. Only without one does it use settings.
+func selectRecordedRungs(first *media.Record, settings metadata.RecordingSettings) media.RungSet {
+	if first.IsDescribed {
+		return media.AllRungs &^ first.UnrecordedRungs
+	}
+	return settings.SelectRecordedRungs(first.Ladder)
+}
+
 // keepRecordedRungs replaces the records with copies that have only what a recording needs.
-func (s takenSegment) keepRecordedRungs(selectRungs func(media.Ladder) media.RungSet) {
+func (s takenSegment) keepRecordedRungs(rungs media.RungSet) {
 	for index, record := range s.Records {
-		rungs := selectRungs(record.Ladder)
 		if s.Records[index] = selectRecord(record, rungs, s.IsMediaLost); rungs == 0 {
 			s.Records[index].Captions = nil // A channel that records no media records no captions either.
 		}
@@ -167,21 +175,22 @@ func (s *pendingSegment) hasAllRecords(now time.Time) bool {
 	return !isCut || endsTimeline || s.successor != nil && s.successor.Index == last.Index+1
 }
 
-func (s *pendingSegment) listMissingPayloads(selectRungs func(uint64, media.Ladder) media.RungSet) (requests []payloadRequest) {
+func (s *pendingSegment) listMissingPayloads(recordedRungs media.RungSet) (requests []payloadRequest) {
 	for _, record := range s.records {
-		if rungs := record.MissingRungs() & selectRungs(s.channelID, record.Ladder); rungs != 0 {
+		if rungs := record.MissingRungs() & recordedRungs; rungs != 0 {
 			requests = append(requests, payloadRequest{record.Position, rungs})
 		}
 	}
 	return requests
 }
 
-// take returns the segments that are complete or can no longer become so, and the payloads that the next ones lack. selectRungs
-// returns the recorded rungs of a channel ID.
-func (a *assembler) take(now time.Time, selectRungs func(uint64, media.Ladder) media.RungSet) (taken []takenSegment, requests []payloadRequest) {
+// take returns the segments that are complete or can no longer become so, and the payloads that the next ones lack. findSettings
+// takes a channel ID.
+func (a *assembler) take(now time.Time, findSettings func(uint64) metadata.RecordingSettings) (taken []takenSegment, requests []payloadRequest) {
 	isBlocked, fetchedCount := false, 0
 	a.pending = slices.DeleteFunc(a.pending, func(segment *pendingSegment) bool {
-		missing, hasAllRecords := segment.listMissingPayloads(selectRungs), segment.hasAllRecords(now)
+		rungs := selectRecordedRungs(segment.records[0], findSettings(segment.channelID))
+		missing, hasAllRecords := segment.listMissingPayloads(rungs), segment.hasAllRecords(now)
 		if segment.isInWindow && (isBlocked || !hasAllRecords || len(missing) > 0) {
 			if !isBlocked && segment.blockStart.IsZero() && segment.successor != nil {
 				segment.blockStart = now
@@ -198,7 +207,7 @@ func (a *assembler) take(now time.Time, selectRungs func(uint64, media.Ladder) m
 		result := segment.toTaken()
 		// The last records of a broadcast that has vanished are all that there is. Those before a hole are not.
 		result.IsMediaLost = len(missing) > 0 || !hasAllRecords && segment.successor != nil && segment.successor.Timeline == segment.timeline
-		result.keepRecordedRungs(func(ladder media.Ladder) media.RungSet { return selectRungs(segment.channelID, ladder) })
+		result.keepRecordedRungs(rungs)
 		taken, a.takenCounts[segment.segmentKey] = append(taken, result), len(segment.records)
 		return true
 	})

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,6 +65,8 @@ type testCluster struct {
 	previousEnd media.TimelineEnd
 	// onPublish is nil, or passes each record to a testOrigin.
 	onPublish func(*media.Record)
+	// cachedChannel, unless it is nil, is what the archivers' caches have.
+	cachedChannel *archive.Channel
 	// dateOffset is the error of the writer's clock.
 	dateOffset time.Duration
 	// listOrigins and dialer reach a testOrigin.
@@ -165,7 +168,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 			MeasureFreeSize: func() int64 { return 0 },
 			Self:            node.Node, Directory: c, Archive: archive.New(store), Spool: spool, MeasureSpoolLimit: func(int64) int64 { return c.getSpoolLimit() },
 			ListOrigins: c.listOrigins, ListSubscriptions: c.listChannels, Dialer: c.dialer,
-			Watch: c.watchChannel, ListBroadcasts: c.listBroadcasts, FindChannel: func(string) archive.Channel { return c.getChannel() },
+			Watch: c.watchChannel, ListBroadcasts: c.listBroadcasts, FindChannel: func(string) archive.Channel { return *cmp.Or(c.cachedChannel, new(c.getChannel())) },
 			ListChannels:  func() ([]archive.Channel, bool) { return []archive.Channel{c.getChannel()}, true },
 			ConfirmCaches: func(context.Context) error { return c.getEtcdError() },
 			GetAudience:   func(string) Audience { return Audience{ViewerCount: int(c.viewerCount.Load())} }, Logger: slog.New(slog.DiscardHandler),
@@ -267,7 +270,8 @@ func (c *testCluster) pushWindow(subscription *testSubscription, sent *media.Rec
 func (c *testCluster) publishRecord(record *media.Record) {
 	if record.Part == 0 {
 		record.BroadcastID, record.PreviousEnd = testID.BroadcastID, c.previousEnd
-		record.ViewerCount, record.HasViewerCount = int(c.viewerCount.Load()), true
+		record.ViewerCount, record.IsDescribed = int(c.viewerCount.Load()), true
+		record.UnrecordedRungs = media.AllRungs &^ c.getChannel().Settings.SelectRecordedRungs(record.Ladder)
 	}
 	record.CaptureDate = time.Now().UTC().Add(c.dateOffset - media.TicksToDuration(record.Duration))
 	c.update(func() {

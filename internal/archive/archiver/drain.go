@@ -35,6 +35,9 @@ func (a *Archiver) Drain(ctx context.Context) {
 	waitUntil(ctx, func() bool { return a.recorderCount.Load() == 0 })
 	stoppedAt := time.Now().Add(time.Nanosecond)
 	waitUntil(ctx, func() bool { return !a.findOldestChunkTime().Before(stoppedAt) })
+	if a.spool.getSize() > 0 {
+		a.spool.reportRemainder()
+	}
 }
 
 func waitUntil(ctx context.Context, condition func() bool) {

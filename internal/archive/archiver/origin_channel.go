@@ -149,7 +149,7 @@ func (c *writtenChannel) takeDueSegments(now time.Time, isUrgent bool) (taken []
 		}
 		awaitedCount := len(awaited)
 		for _, record := range records {
-			if record.MissingRungs()&c.channel.Settings.SelectRecordedRungs(record.Ladder) != 0 {
+			if record.MissingRungs()&selectRecordedRungs(records[0], c.channel.Settings) != 0 {
 				awaited, result.IsMediaLost = append(awaited, &record.Header), true
 			}
 		}
@@ -174,7 +174,7 @@ func sumDurations(records []*media.Record) (ticks int64) {
 // buildChunks groups the segments of a writtenChannel as an archiver does.
 func buildChunks(channel archive.Channel, segments []takenSegment) (chunks []*chunk) {
 	for _, segment := range segments {
-		segment.keepRecordedRungs(channel.Settings.SelectRecordedRungs)
+		segment.keepRecordedRungs(selectRecordedRungs(segment.Records[0], channel.Settings))
 		segment.Usage = measureUsage(segment.Records, Audience{ViewerCount: segment.Records[0].ViewerCount})
 		if count := len(chunks); count == 0 || chunks[count-1].isComplete() || !chunks[count-1].isContinuedBy(segment) {
 			chunks = append(chunks, &chunk{segment.id.BroadcastID, archive.Batch{Channel: channel}})

@@ -96,7 +96,7 @@ func (s *OriginSpool) findUncopiedChunk() *spoolEntry {
 	return s.uncopied[0]
 }
 
-// copyChunks gives each chunk that this process has built to one other origin, so that it outlasts the loss of this disk.
+// copyChunks gives each chunk of uncopied to one other origin, so that it outlasts the loss of this disk.
 func (s *OriginSpool) copyChunks(ctx context.Context) {
 	for failureCount := 0; wait.Sleep(ctx, pollInterval); {
 		if s.findUncopiedChunk() == nil {
@@ -166,11 +166,14 @@ func (s *OriginSpool) servePeer(conn *wire.Conn) {
 	})
 }
 
-// storeCopy returns the key of the new file, or "". Half of the spool is left to this origin's own channels.
+// storeCopy returns the key of a file with the chunk's segments, or "". Half of the spool is left to this origin's own channels.
 func (s *OriginSpool) storeCopy(ctx context.Context, file []byte) (key string) {
 	copied, err := decodeChunk(file)
-	if err != nil || s.IsDraining() || s.spool.mediaSize.Load() > s.spool.getLimit()/2 {
+	if err != nil || s.IsDraining() {
 		return ""
+	}
+	if key = s.findEqualChunk(newSpoolEntry("", 0, 0, copied)); key != "" || s.spool.mediaSize.Load() > s.spool.getLimit()/2 {
+		return key
 	}
 	_ = s.writeSlots.Acquire(ctx, 1) // It fails only if ctx ends.
 	defer s.writeSlots.Release(1)
@@ -180,6 +183,20 @@ func (s *OriginSpool) storeCopy(ctx context.Context, file []byte) (key string) {
 	}
 	s.enqueueChunk(entry)
 	return entry.key
+}
+
+// findEqualChunk returns the key of a queued chunk with the same segments, or "".
+func (s *OriginSpool) findEqualChunk(expected *spoolEntry) (key string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if queue := s.queues[expected.id.ChannelID]; queue != nil {
+		for _, entry := range queue.entries {
+			if slices.Equal(entry.segments, expected.segments) {
+				return entry.key
+			}
+		}
+	}
+	return ""
 }
 
 // isArchiverConnected requires the mutex.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"vaselka/internal/archive"
-	"vaselka/internal/media"
 	"vaselka/internal/partlog/replication"
 )
 
@@ -39,11 +38,7 @@ func readSegment(tail *replication.StoredTail, segment *takenSegment) bool {
 		if err != nil {
 			return false
 		}
-		// The channel's settings are gone if it has been deleted.
-		segment.Records[index] = selectRecord(record, media.AllRungs&^segment.Records[0].UnrecordedRungs, false)
-		if segment.Records[0].UnrecordedRungs == media.AllRungs {
-			segment.Records[index].Captions = nil
-		}
+		segment.Records[index] = record
 	}
 	segment.IsMediaLost, segment.IsUnproven = false, segment.Records[len(segment.Records)-1].Index >= tail.CommittedCount
 	return true

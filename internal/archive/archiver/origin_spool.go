@@ -73,7 +73,7 @@ type OriginSpool struct {
 	// channels has an element for each channel ID of a name, and one for its stored tail. Only the last can have a writer.
 	channels   map[string][]*writtenChannel
 	reportedAt time.Time
-	// uncopied has the entries of queues that this process has built, and that no other origin has.
+	// uncopied has the entries of queues that no other origin is known to have: those that this process has built, or all in a drain.
 	uncopied []*spoolEntry
 }
 
@@ -88,10 +88,12 @@ func NewOriginSpool(ctx context.Context, config OriginSpoolConfig) *OriginSpool 
 	}
 	factory := promauto.With(config.Registerer)
 	s.droppedSegmentCount = factory.NewCounter(prometheus.CounterOpts{
-		Name: "vaselka_origin_spool_dropped_segments_total", Help: "Segments that no archiver reported, and whose media this origin could not fetch or spool.",
+		Name: "vaselka_origin_spool_dropped_segments_total", Help: "Segments that no archiver reported, and whose media this origin could not spool.",
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vaselka_origin_spool_bytes", Help: "Bytes that this origin keeps for the archivers."},
 		func() float64 { return float64(s.spool.getSize()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vaselka_origin_spool_limit_bytes", Help: "Bytes that the origin's spool may hold."},
+		func() float64 { return float64(s.spool.getLimit()) })
 	for _, entry := range s.spool.loadEntries(ctx) {
 		s.enqueueChunk(entry)
 	}
@@ -185,7 +187,19 @@ func (s *OriginSpool) Run(ctx context.Context) {
 func (s *OriginSpool) Drain(ctx context.Context) {
 	waitUntil(ctx, func() bool { return !s.awaitsArchivers() })
 	s.Flush(ctx)
+	s.mutex.Lock()
+	s.uncopied = nil // The origins that had the other copies may have left.
+	for _, queue := range s.queues {
+		s.uncopied = append(s.uncopied, queue.entries...)
+	}
+	s.copyFailureCount.Store(0)
+	s.mutex.Unlock()
 	waitUntil(ctx, func() bool { return s.findUncopiedChunk() == nil || s.copyFailureCount.Load() >= maxPeerCount })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.uncopied) > 0 {
+		s.spool.reportRemainder()
+	}
 }
 
 func (s *OriginSpool) awaitsArchivers() bool {
@@ -251,8 +265,6 @@ func (s *OriginSpool) storeChunk(ctx context.Context, built *chunk) {
 	entry, err := s.spool.writeChunkOrHeaders(ctx, built)
 	if err != nil {
 		s.warn("segments that no archiver has reported were not spooled", "channel", built.Channel.Name, "error", err)
-	}
-	if err != nil || built.Segments[0].IsMediaLost {
 		s.droppedSegmentCount.Add(float64(len(built.Segments)))
 	}
 	if entry != nil {

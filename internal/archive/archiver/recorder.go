@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vaselka/internal/archive"
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 )
@@ -135,13 +136,16 @@ func (r *recorder) takeSegments(ctx context.Context) {
 	if current.ID != 0 && current.ID == view.ChannelID {
 		r.channel = current
 	}
-	taken, requests := r.assembler.take(now, func(channelID uint64, ladder media.Ladder) media.RungSet {
-		return r.findChannel(channelID).Settings.SelectRecordedRungs(ladder)
-	})
+	taken, requests := r.assembler.take(now, func(channelID uint64) metadata.RecordingSettings { return r.findChannel(channelID).Settings })
 	r.mutex.Unlock()
 	if last := view.Window.Last(); last != nil {
 		settings := r.findChannel(view.ChannelID).Settings
 		received, demanded := settings.SelectRecordedRungs(last.Ladder), settings.SelectDefaultRung(last.Ladder)
+		if first := view.Window.FindRecord(media.Position{Sequence: last.Sequence}); first != nil && first.IsDescribed {
+			if received, demanded = selectRecordedRungs(first, settings), 0; received == media.AllRungs {
+				demanded = metadata.RecordingSettings{}.SelectDefaultRung(last.Ladder)
+			}
+		}
 		if selection := [2]media.RungSet{received, demanded}; r.selectedRungs == nil || selection != *r.selectedRungs {
 			view.SelectRungs(received, demanded)
 			r.selectedRungs = &selection
@@ -158,7 +162,7 @@ func (r *recorder) takeSegments(ctx context.Context) {
 			r.metrics.droppedSegmentCount.Inc()
 		}
 		audience := r.GetAudience(r.name)
-		if first := segment.Records[0]; segment.isLate && first.HasViewerCount {
+		if first := segment.Records[0]; segment.isLate && first.IsDescribed {
 			audience = Audience{ViewerCount: first.ViewerCount}
 		}
 		segment.Usage = measureUsage(segment.Records, audience)

@@ -48,6 +48,11 @@ type spool struct {
 
 func (s *spool) getSize() int64 { return s.mediaSize.Load() + s.headerSize.Load() }
 
+// reportRemainder is for the end of a drain.
+func (s *spool) reportRemainder() {
+	s.logger.Error("the spool has media that no other node has taken: keep this node's data directory, and start the node again", "spool_bytes", s.getSize())
+}
+
 // getLimit follows the disk's free space.
 func (s *spool) getLimit() int64 { return s.measureLimit(s.getSize()) }
 
