@@ -20,8 +20,6 @@ type historyLoader struct {
 	requestCount int
 	// mayHaveDemand is false if no pending record is demanded, which saves a search.
 	mayHaveDemand bool
-	// startsTimeline reports that the open generation was its timeline's first.
-	startsTimeline bool
 	// previousEnd is zero until a writer has proven where the broadcast's previous timeline ends.
 	previousEnd media.TimelineEnd
 }
@@ -31,7 +29,7 @@ type generationHistory struct {
 	key Key
 	// unlistedHolders have not said what they hold.
 	unlistedHolders []string
-	// answeredHolders have said it, and storingHolders are those of them that had records then.
+	// answeredHolders have said it, and storingHolders are those of them that had records of their own.
 	answeredHolders, storingHolders []string
 	committedCount                  uint64
 	records                         []*historyRecord
@@ -56,7 +54,7 @@ func newHistoryRecord(header *media.Header, key Key) *historyRecord {
 }
 
 func newHistoryLoader(c *channel) *historyLoader {
-	l := &historyLoader{channel: c, endSequence: c.state.findClosedSequenceEnd(), startedAt: c.node.readClock(), startsTimeline: c.state.FirstIndex == 0}
+	l := &historyLoader{channel: c, endSequence: c.state.findClosedSequenceEnd(), startedAt: c.node.readClock()}
 	for index, closed := range c.state.ClosedGenerations {
 		l.generations = append(l.generations, &generationHistory{
 			ClosedGeneration: closed, key: closed.buildKey(c.name), unlistedHolders: c.state.listHolders(index + 1),
@@ -91,10 +89,7 @@ func (l *historyLoader) addList(message *Message) *generationHistory {
 	generation, holder := l.generations[index], message.Sender.Name
 	if message.FirstIndex == 0 {
 		generation.unlistedHolders = removeName(generation.unlistedHolders, holder)
-		// A member copies the earlier generations, so only the timeline's first writer can ask it before that.
-		if l.startsTimeline || !l.hasBeenMemberSince(holder, index) {
-			generation.recordAnswer(holder, len(message.Headers) > 0)
-		}
+		generation.recordAnswer(holder, message.HasOwnRecords)
 	}
 	generation.committedCount = max(generation.committedCount, message.CommittedCount)
 	for _, header := range message.Headers {

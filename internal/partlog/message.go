@@ -183,6 +183,8 @@ type Message struct {
 	IsRegionUnfit bool
 	// IsDiskLagging accompanies Health, and reports that one write of the sender's after another is slow.
 	IsDiskLagging bool
+	// HasOwnRecords reports, in TypeListReply, that the sender has records of the generation, and has not got them all from a repair.
+	HasOwnRecords bool
 	// IsReversed is set by the receiver's Environment if the message arrived on a connection that the receiver had opened. It is not encoded.
 	IsReversed bool
 }
@@ -217,6 +219,7 @@ func (m *Message) visitFields(f *codec.Fields) {
 	codec.Text(f, 26, &m.ReplyAddress)
 	f.Bool(27, &m.IsRegionUnfit)
 	f.Bool(28, &m.IsDiskLagging)
+	f.Bool(35, &m.HasOwnRecords)
 }
 
 func (m *Member) visitFields(f *codec.Fields) {

@@ -112,6 +112,7 @@ func (r *windowRepair) receive(message *Message) {
 		return
 	}
 	index := slices.IndexFunc(r.generations, func(g *generationHistory) bool { return g.key == record.key })
+	r.channel.recordCopy(record.key)
 	r.writing[record] = true
 	n.copyWriteSize += record.calculateFetchSize()
 	n.writeEntry(Entry{Key: record.key, CommittedCount: r.generations[index].findEnd(n), Record: message.Record}, func(error) {
@@ -119,6 +120,13 @@ func (r *windowRepair) receive(message *Message) {
 		n.copyWriteSize -= record.calculateFetchSize()
 		n.fetchHistory()
 	})
+}
+
+// recordCopy precedes the write of a record that a repair has fetched.
+func (c *channel) recordCopy(key Key) {
+	if !slices.Contains(c.copiedKeys, key) && len(c.node.environment.ListEntries(key)) == 0 {
+		c.copiedKeys = append(c.copiedKeys[max(len(c.copiedKeys)+1-maxClosedGenerationCount, 0):], key)
+	}
 }
 
 // canStoreCopies reports whether repairs may request more records. They get only what live records leave of the disk.

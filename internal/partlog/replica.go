@@ -179,6 +179,8 @@ func (n *Node) handleList(request *Message) {
 			response.Headers = append(response.Headers, &entry.Record.Header)
 		}
 	}
+	c := n.channelsByName[request.Key.Channel]
+	response.HasOwnRecords = len(response.Headers) > 0 && (c == nil || !slices.Contains(c.copiedKeys, request.Key))
 	n.reply(request, response)
 }
 

@@ -79,19 +79,13 @@ func (w *Writer) announceRecords(generation *generationHistory) {
 	}
 }
 
-// recordAnswer considers only a holder's first list. A later one can have copies from the other holders.
-func (g *generationHistory) recordAnswer(holder string, hasRecords bool) {
+// recordAnswer considers only a holder's first list.
+func (g *generationHistory) recordAnswer(holder string, hasOwnRecords bool) {
 	if slices.Contains(g.Holders, holder) && !slices.Contains(g.answeredHolders, holder) {
-		if g.answeredHolders = append(g.answeredHolders, holder); hasRecords {
+		if g.answeredHolders = append(g.answeredHolders, holder); hasOwnRecords {
 			g.storingHolders = append(g.storingHolders, holder)
 		}
 	}
-}
-
-// hasBeenMemberSince reports whether a node has stored a generation after generations[index].
-func (l *historyLoader) hasBeenMemberSince(name string, index int) bool {
-	return slices.Contains(l.channel.state.listHolders(0), name) ||
-		slices.ContainsFunc(l.generations[:index], func(later *generationHistory) bool { return slices.Contains(later.Holders, name) })
 }
 
 // provePreviousEnd sets previousEnd once the lists contain every record that the previous timeline can have committed.
@@ -114,11 +108,11 @@ func (w *Writer) provePreviousEnd() {
 }
 
 // hasAllCommits reports whether each record that an abandoned generation has committed is announced. Such a record is on copyCount
-// of at most storeCount members. An empty list counts only from a holder that has other records, and so has kept its disk.
+// of at most storeCount members. An empty list counts only from a holder that has earlier records, and so has kept its disk.
 func (l *historyLoader) hasAllCommits(abandoned *generationHistory) bool {
-	intactCount := 0
+	intactCount, earlier := 0, l.generations[slices.Index(l.generations, abandoned):]
 	for _, holder := range abandoned.answeredHolders {
-		if slices.ContainsFunc(l.generations, func(g *generationHistory) bool { return slices.Contains(g.storingHolders, holder) }) {
+		if slices.ContainsFunc(earlier, func(g *generationHistory) bool { return slices.Contains(g.storingHolders, holder) }) {
 			intactCount++
 		}
 	}

@@ -24,19 +24,20 @@ and left the end of an interrupted show unmarked.
   [The design](../origin-spool.md) also covers a crash, a second copy and an empty disk.
 - An archiver's drain records until no origin is draining, stops its recorders, and uploads their chunks. It includes an unfinished segment only if no record follows within 1 s.
 - Two segments are contiguous only if their record indexes prove it. Across timelines that needs `Header.PreviousEnd`, which a writer sets once the lists of the
-  lost generation's holders leave no room for another committed record. The seeded simulation checks that claim against its own record of commits.
+  lost generation's holders leave no room for another committed record. A holder counts only with records of its own, and not with a repair's copies. The seeded simulation checks that claim against its own record of commits.
 - Every other pair has a counted mark between them, and so has an unknown start or an interrupted end. After each append, the marks next to it are checked again, and removed if a proof has arrived.
 
 Rejected: a longer retention for deleted channels, which is another timer and delays a deletion. Comparing the previous sequence number for equality, which fails when the recording ends where the older
 generation does. Renumbering to insert a mark: caches hold segments by their numbers, so a gap without a free number is counted, and marked once the playlist is final.
 
-A wrong guess: the simulation's first check compared the proven end with all commits, and failed. A superseded writer can commit after its successor has started, but no playlist lists that.
+Wrong guesses: only a timeline's first writer was to prove the end, since it asks before any copy is made. But a show moves back 0.4 s after its region returns, so the mark stayed.
+The simulation's first check compared the proven end with all commits, and failed. A superseded writer can commit after its successor has started, but no playlist lists that.
 
 ## Cost
 
-- An origin's drain takes up to 5 s longer while archivers run, and an archiver's about 2 s.
+- An origin's drain waits for the archivers' next chunk and report, by design up to 5 s, and an archiver's takes at least 1.5 s.
 - Part 0 of a segment has about 15 more bytes, and 30 after a new timeline.
-- A new timeline whose predecessor's end cannot be proven has a marked gap even if nothing was lost. That includes one whose writer runs an earlier release. If the lost region returns only after the
+- A new timeline whose predecessor's end cannot be proven has a marked gap even if nothing was lost. That includes one whose writer or stores run an earlier release. If the lost region returns only after the
   show's end, its parts are filled in, but a mark stays.
 - While all archivers are away, the spools take twice the space. A restarted origin spools up to 9 s of each channel that it stored, unless archivers report those within 7 s.
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/partlog/store/storetest"
 )
 
 // checkPreviousEnd checks that no record between the record's PreviousEnd and its timeline has been published. A lost timeline can
@@ -48,6 +49,22 @@ func TestEndOfATimelineIsProvenAfterAPowerLoss(t *testing.T) {
 		w.runUntil(w.now + 15*time.Second)
 		end := c.findNewestPreviousEnd()
 		w.require(c.state.Timeline != lost && end.Timeline == lost, "timeline %v follows %v, and has the previous end %+v", c.state.Timeline, lost, end)
+	})
+}
+
+func TestCopiesFromTheOnlySurvivingDiskProveNoEnd(t *testing.T) {
+	forEachSettledWorld(t, func(w *world, c *channel) {
+		lost := c.state.Timeline
+		w.hasLostData = true
+		for _, h := range c.listMembers()[:2] {
+			h.kill(true)
+			h.fileSystem = storetest.NewFileSystem()
+			w.schedule(time.Second, h.start)
+		}
+		w.runUntil(w.now + 8*time.Second)
+		c.listMembers()[0].process.node.StartDrain()
+		w.runUntil(w.now + 8*time.Second)
+		w.require(c.findNewestPreviousEnd().Timeline != lost, "one of three disks has proven the end of timeline %v", lost)
 	})
 }
 
