@@ -4,53 +4,57 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"hash/crc64"
 	"net/http"
-	"slices"
-	"sort"
 	"time"
 
 	"vaselka/internal/archive"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
+	"vaselka/internal/media/aac"
 	"vaselka/internal/media/fmp4"
 	"vaselka/internal/transport/httpserver"
 )
 
-// A clip is a fragmented MP4 file: one init section, a segment index, and the recorded fragments on one time line from 0.
-// The recording's index gives the size of every piece, so the file has a length and byte ranges before any media is read.
+// A clip is a fragmented MP4 file: one init section, a segment index, and one fragment for each group of pictures, on one time line
+// from 0. A fragment is padded to a size that the recording's index gives, so the file has a length, a version and byte ranges
+// before any media is read.
 
 const (
+	// layoutVersion must change whenever the same segments give other bytes.
+	layoutVersion = 2
 	// maxCheckpointCount bounds a clip's memory, and its segment index.
-	maxCheckpointCount = 2048
+	maxCheckpointCount = 16384
+	// maxFragmentSegmentCount ends a fragment although no segment starts with a keyframe.
+	maxFragmentSegmentCount = 2 * maxKeyframeDistance
 	// maxTimeError, in ticks, is the largest step between two segments that a clip keeps, such as that after a padded segment.
 	maxTimeError = media.Timescale / 10
-	// A chunk of the body ends at chunkSize bytes or after maxChunkSegmentCount reads.
-	chunkSize            = 512 << 10
-	maxChunkSegmentCount = 4
-	// sequenceNumberStep exceeds the number of fragments in a segment.
-	sequenceNumberStep = 1 << 10
+	// sampleFieldRate, in bytes per second, is reserved for the fields of samples that parts omit. A picture gains at most
+	// 8 bytes, and each joined part frees at least 100.
+	sampleFieldRate = 512
 )
 
-// clip is the layout of one file.
+var digestTable = crc64.MakeTable(crc64.ECMA)
+
+// clip is the layout of one file. It is immutable once planClip has returned it.
 type clip struct {
-	service   *Service
-	recording *archive.Recording
 	segmentRange
 	rung media.Rung
 	// initSection is the file's. With hasSeveralFormats, each keyframe that starts a segment carries its parameter sets.
 	initSection       []byte
 	hasSeveralFormats bool
-	// placeholder is nil if gaps have no picture.
+	// formats has the init sections of the segments as keys.
+	formats map[string]media.Format
+	// placeholder is nil if gaps have no picture. silentFrame is zero if the file has no audio, or a format without silence.
 	placeholder *fmp4.Placeholder
+	silentFrame media.Frame
 	dates       dateSpan
 	// head precedes the first fragment.
 	head []byte
-	// checkpoints are the starts of the subsegments, and then the end of the file.
+	// checkpoints are the starts of the fragments, and then the end of the file.
 	checkpoints []clipCursor
-
-	// parameterSets belongs to parsedSection, the init section that was used last.
-	parsedSection, parameterSets []byte
 }
 
 // clipCursor is a position between two segments of a clip.
@@ -60,15 +64,22 @@ type clipCursor struct {
 	offset int
 	// time is the clip's time there, and timeOffset that minus the media time of the previous segment's end. Both are in ticks.
 	time, timeOffset int64
+	// audioStartTime is that of the last cut, or the end of the last silence. A segment can have audio from before it.
+	audioStartTime int64
+	// digest identifies the content of the preceding segments, wherever the store has it.
+	digest uint64
 }
 
 // clipPiece is one segment of a clip.
 type clipPiece struct {
 	source
-	// gapChunks is the placeholder of a gap.
-	gapChunks [][]byte
-	splice    fmp4.Splice
-	size      int
+	segment *archive.Segment
+	// gapChunks is the placeholder of a gap, and silentFrames the audio of a segment that has none.
+	gapChunks    [][]byte
+	silentFrames []media.Frame
+	// parameterSets precedes the first picture.
+	parameterSets              []byte
+	timeOffset, audioStartTime int64
 }
 
 // selectClipRange returns the segments of a clip, once all of them are recorded.
@@ -98,55 +109,87 @@ func (s *Service) selectClipRange(ctx context.Context, recording *archive.Record
 	return recording, selected, err
 }
 
-func (s *Service) startClip(ctx context.Context, recording *archive.Recording, request *request) (reply, error) {
+type clipKey struct {
+	stateKey
+	segmentRange
+	rung string
+}
+
+// planClip returns the layout of the requested file, and the state of the recording that it is from.
+func (s *Service) planClip(ctx context.Context, recording *archive.Recording, request *request) (*archive.Recording, *clip, error) {
 	rung, err := findRung(recording, cmp.Or(request.rung, recording.Ladder[len(recording.Ladder)-1].Name))
+	if err != nil {
+		return nil, nil, err
+	}
+	recording, selected, err := s.selectClipRange(ctx, recording, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	file, err := loadCached(ctx, s.states, clipKey{getStateKey(recording), selected, rung.Name}, func(ctx context.Context) (*clip, int, error) {
+		const checkpointSize = 64
+		file := &clip{segmentRange: selected, rung: rung, formats: map[string]media.Format{}}
+		if err := file.selectFormat(ctx, recording); err != nil {
+			return nil, 0, err
+		}
+		if file.placeholder, _ = s.loadPlaceholder(ctx, file.initSection); ctx.Err() != nil { // Without one, a gap keeps the previous picture.
+			return nil, 0, ctx.Err()
+		}
+		err := file.planLayout(ctx, recording)
+		return file, len(file.head) + checkpointSize*len(file.checkpoints), err
+	})
+	return recording, file, err
+}
+
+func (s *Service) startClip(ctx context.Context, recording *archive.Recording, request *request) (reply, error) {
+	recording, file, err := s.planClip(ctx, recording, request)
+	if err == nil && !file.isExpectedBy(request) {
+		// The client's version can be from a newer state than this node's.
+		s.states.expireEntry(recording.ID, pollInterval)
+		if recording, err = s.readRecording(ctx, recording.ID); err == nil {
+			recording, file, err = s.planClip(ctx, recording, request)
+		}
+	}
 	if err != nil {
 		return reply{}, err
 	}
-	file := &clip{service: s, rung: rung}
-	if file.recording, file.segmentRange, err = s.selectClipRange(ctx, recording, request); err != nil {
-		return reply{}, err
+	response, start, end := file.buildResponse(request)
+	if start == end {
+		return reply{response: response}, nil
 	}
-	if err := file.selectFormat(ctx); err != nil {
-		return reply{}, err
-	}
-	if err := file.planLayout(ctx); err != nil {
-		return reply{}, err
-	}
-	return file.buildReply(request), nil
+	reader := &clipReader{clip: file, service: s, recording: recording, start: start - len(file.head), end: end - len(file.head)}
+	return reply{response, reader.readChunk}, nil
 }
 
 // selectFormat takes the first init section that has audio, or else the first one. Only the video's parameter sets can change within a file.
-func (c *clip) selectFormat(ctx context.Context) error {
+func (c *clip) selectFormat(ctx context.Context, recording *archive.Recording) error {
 	var selected media.Format
-	var previousSection []byte
-	for segment, err := range c.recording.Segments(ctx, c.firstNumber, c.endNumber) {
+	for segment, err := range recording.Segments(ctx, c.firstNumber, c.endNumber) {
 		if err != nil {
 			return err
 		}
 		c.dates.addSegment(segment)
 		current := selectSource(segment, c.rung)
-		if current.extent.Size == 0 || bytes.Equal(current.initSection, previousSection) {
+		if _, isKnown := c.formats[string(current.initSection)]; isKnown || current.extent.Size == 0 {
 			continue
 		}
 		format, err := fmp4.ReadFormat(current.initSection)
 		if err != nil {
 			return err
 		}
-		if c.hasSeveralFormats = previousSection != nil; c.hasSeveralFormats && !canShareFile(selected, format) {
+		if c.hasSeveralFormats = c.initSection != nil; c.hasSeveralFormats && !canShareFile(selected, format) {
 			return newRefusal(http.StatusConflict, "the audio format or the rotation changes at %s, which one MP4 file cannot hold: "+
 				"request a clip on each side of that date, or index.m3u8", formatDate(segment.Date))
 		}
-		if previousSection == nil || format.HasAudio() && !selected.HasAudio() {
+		if c.initSection == nil || format.HasAudio() && !selected.HasAudio() {
 			selected, c.initSection = format, current.initSection
 		}
-		previousSection = current.initSection
+		c.formats[string(current.initSection)] = format
 	}
 	if c.initSection == nil {
 		return newRefusal(http.StatusNotFound, "the recording has only a gap from %s to %s", formatDate(c.dates.startDate), formatDate(c.dates.endDate))
 	}
-	c.placeholder, _ = c.service.loadPlaceholder(ctx, c.initSection) // Without one, a gap keeps the previous picture.
-	return ctx.Err()
+	c.silentFrame = aac.BuildSilentFrame(selected.AudioConfig)
+	return nil
 }
 
 func canShareFile(a, b media.Format) bool {
@@ -154,149 +197,113 @@ func canShareFile(a, b media.Format) bool {
 }
 
 // planLayout sets head and checkpoints.
-func (c *clip) planLayout(ctx context.Context) error {
-	cursor, interval := clipCursor{number: c.firstNumber}, (c.endNumber-c.firstNumber)/maxCheckpointCount+1
-	for segment, err := range c.recording.Segments(ctx, c.firstNumber, c.endNumber) {
+func (c *clip) planLayout(ctx context.Context, recording *archive.Recording) error {
+	cursor, interval := clipCursor{number: c.firstNumber, digest: layoutVersion}, (c.endNumber-c.firstNumber)/maxCheckpointCount+1
+	c.checkpoints = []clipCursor{cursor}
+	// A subsegment starts with its first picture, which can be up to maxTimeError from the previous segment's end.
+	startTimes := []int64{0}
+	for segment, err := range recording.Segments(ctx, c.firstNumber, c.endNumber) {
 		if err != nil {
 			return err
 		}
 		start := cursor
-		piece, err := c.advanceCursor(&cursor, segment)
-		if err != nil {
-			return err
-		}
-		startsWithKeyframe := piece.extent.IsIndependent || piece.gapChunks != nil
-		if count := len(c.checkpoints); count == 0 || startsWithKeyframe && start.number >= c.checkpoints[count-1].number+interval && start.offset > 0 {
-			c.checkpoints = append(c.checkpoints, start)
+		piece := c.advanceCursor(&cursor, segment)
+		distance, startTime := start.number-c.checkpoints[len(c.checkpoints)-1].number, segment.MediaTime+piece.timeOffset
+		isDue := piece.startsWithKeyframe() && distance >= interval || distance >= maxFragmentSegmentCount
+		if isDue && start.offset > 0 && cursor.offset > start.offset && startTime > startTimes[len(startTimes)-1] {
+			c.checkpoints, startTimes = append(c.checkpoints, start), append(startTimes, startTime)
 		}
 	}
 	subsegments := make([]fmp4.Subsegment, len(c.checkpoints))
-	c.checkpoints = append(c.checkpoints, cursor)
+	c.checkpoints, startTimes = append(c.checkpoints, cursor), append(startTimes, max(cursor.time, startTimes[len(startTimes)-1]))
 	for index := range subsegments {
-		start, end := c.checkpoints[index], c.checkpoints[index+1]
-		subsegments[index] = fmp4.Subsegment{Size: end.offset - start.offset, Duration: end.time - start.time}
+		subsegments[index] = fmp4.Subsegment{Size: c.checkpoints[index+1].offset - c.checkpoints[index].offset, Duration: startTimes[index+1] - startTimes[index]}
 	}
-	c.head = fmp4.AppendSegmentIndex(slices.Clone(c.initSection), subsegments)
+	c.head = fmp4.AppendSegmentIndex(fmp4.DeclareDuration(c.initSection, cursor.time), subsegments)
 	return nil
 }
 
+func (p *clipPiece) startsWithKeyframe() bool { return p.extent.IsIndependent || p.gapChunks != nil }
+
 // advanceCursor returns the piece for the segment at cursor, and moves the cursor behind it.
-func (c *clip) advanceCursor(cursor *clipCursor, segment *archive.Segment) (clipPiece, error) {
+func (c *clip) advanceCursor(cursor *clipCursor, segment *archive.Segment) clipPiece {
 	if step := segment.MediaTime + cursor.timeOffset - cursor.time; max(step, -step) > maxTimeError || cursor.number == c.firstNumber {
-		cursor.timeOffset = cursor.time - segment.MediaTime
+		cursor.timeOffset, cursor.audioStartTime = cursor.time-segment.MediaTime, cursor.time
 	}
-	piece := clipPiece{
-		source: selectSource(segment, c.rung),
-		splice: fmp4.Splice{TimeOffset: cursor.timeOffset, FirstSequenceNumber: 1 + uint32(segment.Number-c.firstNumber)*sequenceNumberStep},
-	}
-	if piece.size = piece.extent.Size; piece.size == 0 && c.placeholder != nil {
-		piece.initSection, piece.gapChunks = c.initSection, listGapChunks(c.placeholder, segment)
+	piece := clipPiece{source: selectSource(segment, c.rung), segment: segment, timeOffset: cursor.timeOffset, audioStartTime: cursor.audioStartTime}
+	size, endTime := piece.extent.Size, segment.MediaTime+segment.Duration
+	if size == 0 {
+		if piece.initSection = c.initSection; c.placeholder != nil {
+			piece.gapChunks = listGapChunks(c.placeholder, segment)
+		}
 		for _, chunk := range piece.gapChunks {
-			piece.size += len(chunk)
+			size += len(chunk)
 		}
 	}
-	if c.hasSeveralFormats && (piece.extent.IsIndependent || piece.gapChunks != nil) {
-		if !bytes.Equal(piece.initSection, c.parsedSection) {
-			format, err := fmp4.ReadFormat(piece.initSection)
-			if err != nil {
-				return clipPiece{}, err
-			}
-			c.parsedSection, c.parameterSets = piece.initSection, fmp4.ReadParameterSets(format)
-		}
-		piece.splice.ParameterSets, piece.size = c.parameterSets, piece.size+len(c.parameterSets)
+	format, isKnown := c.formats[string(piece.initSection)]
+	if c.hasSeveralFormats && isKnown && piece.startsWithKeyframe() {
+		piece.parameterSets = fmp4.ReadParameterSets(format)
 	}
-	cursor.number, cursor.offset, cursor.time = segment.Number+1, cursor.offset+piece.size, segment.MediaTime+segment.Duration+cursor.timeOffset
-	return piece, nil
+	if !format.HasAudio() {
+		piece.silentFrames = fmp4.ListSilentFrames(c.silentFrame, segment.MediaTime, endTime)
+	}
+	if piece.silentFrames != nil {
+		silence := fmp4.Fragment{Audio: piece.silentFrames}
+		_, silenceSize := silence.AppendSlices(nil)
+		size += silenceSize
+	}
+	if size > 0 {
+		size += len(piece.parameterSets) + int(sampleFieldRate*segment.Duration/media.Timescale)
+	}
+	cursor.number, cursor.offset, cursor.time = segment.Number+1, cursor.offset+size, endTime+cursor.timeOffset
+	if piece.gapChunks != nil || piece.silentFrames != nil {
+		cursor.audioStartTime = cursor.time
+	}
+	var identity []byte
+	for _, field := range []int64{int64(segment.Number), segment.MediaTime, segment.Duration, int64(size), int64(piece.extent.Checksum), int64(media.Checksum(piece.initSection))} {
+		identity = binary.BigEndian.AppendUint64(identity, uint64(field))
+	}
+	cursor.digest = crc64.Update(cursor.digest, digestTable, identity)
+	return piece
 }
 
-func (c *clip) buildReply(request *request) reply {
-	size := len(c.head) + c.checkpoints[len(c.checkpoints)-1].offset
+func (c *clip) getEnd() clipCursor { return c.checkpoints[len(c.checkpoints)-1] }
+
+// formatVersion returns what identifies the file's bytes, in its ETag and in the URL that a router redirects to.
+func (c *clip) formatVersion() string { return fmt.Sprintf("%016x", c.getEnd().digest) }
+
+func (c *clip) formatEntityTag() string { return `"` + c.formatVersion() + `"` }
+
+// isExpectedBy reports whether the request's range can refer to this file. If-Range (RFC 9110 section 13.1.5) takes precedence
+// over the URL, under which a client may have received a newer file.
+func (c *clip) isExpectedBy(request *request) bool {
+	if request.IfRange != "" {
+		return request.IfRange == c.formatEntityTag()
+	}
+	return request.version == "" || request.version == c.formatVersion()
+}
+
+// buildResponse returns the response without its body, which is the bytes of the file from start to end.
+func (c *clip) buildResponse(request *request) (_ *httpserver.Response, start, end int) {
+	size := len(c.head) + c.getEnd().offset
 	status, fields := http.StatusOK, buildFields(mediaType, finalLifetime,
 		httpserver.Field{Name: "Accept-Ranges", Value: "bytes"},
-		httpserver.Field{Name: "ETag", Value: fmt.Sprintf(`"%x-%x-%08x"`, c.firstNumber, size, media.Checksum(c.head))},
+		httpserver.Field{Name: "ETag", Value: c.formatEntityTag()},
 		httpserver.Field{Name: "Vaselka-Start-Date", Value: formatDate(c.dates.startDate)},
 		httpserver.Field{Name: "Access-Control-Expose-Headers", Value: "Vaselka-Start-Date"})
 	start, end, isRange := httpserver.ParseRange(request.Range, size)
 	switch {
-	case !isRange:
+	case !isRange || !c.isExpectedBy(request):
 		start, end = 0, size
 	case start >= end:
-		return reply{response: frontend.NewError(http.StatusRequestedRangeNotSatisfiable,
-			fmt.Sprintf("Range is %.40q, expected a start below %d", request.Range, size), httpserver.Field{Name: "Content-Range", Value: fmt.Sprint("bytes */", size)})}
+		return frontend.NewError(http.StatusRequestedRangeNotSatisfiable, fmt.Sprintf("Range is %.40q, expected a start below %d", request.Range, size),
+			httpserver.Field{Name: "Content-Range", Value: fmt.Sprint("bytes */", size)}), 0, 0
 	default:
 		status, fields = http.StatusPartialContent, append(fields, httpserver.Field{Name: "Content-Range", Value: fmt.Sprintf("bytes %d-%d/%d", start, end-1, size)})
 	}
 	head := httpserver.NewHead(status, fields)
 	if request.IsHead {
-		return reply{response: head.NewBodilessResponse(end - start)}
+		return head.NewBodilessResponse(end - start), 0, 0
 	}
-	reader := &clipReader{clip: c, start: start - len(c.head), end: end - len(c.head)}
-	nextIndex := sort.Search(len(c.checkpoints), func(index int) bool { return c.checkpoints[index].offset > reader.start })
-	reader.cursor = c.checkpoints[max(nextIndex-1, 0)]
-	return reply{head.NewLongResponse(end - start), reader.readChunk}
-}
-
-// clipReader produces the bytes of a clip from start to end, which count as clipCursor.offset does.
-type clipReader struct {
-	*clip
-	cursor     clipCursor
-	start, end int
-}
-
-func (r *clipReader) readChunk(ctx context.Context) (chunk []byte, isLast bool, _ error) {
-	if r.start < 0 {
-		chunk = r.takeRange(r.head, -len(r.head))
-	}
-	for readCount := 0; r.start < r.end && len(chunk) < chunkSize && readCount < maxChunkSegmentCount; {
-		segment, err := r.recording.FindSegment(ctx, r.cursor.number)
-		if err != nil {
-			return nil, false, err
-		}
-		offset := r.cursor.offset
-		piece, err := r.advanceCursor(&r.cursor, segment)
-		if err != nil {
-			return nil, false, err
-		}
-		if r.cursor.offset <= r.start {
-			continue
-		}
-		data, err := r.buildPiece(ctx, segment, piece)
-		if err != nil {
-			return nil, false, err
-		}
-		if data, readCount = r.takeRange(data, offset), readCount+1; piece.extent.Size > 0 {
-			r.service.usage.addSegment(r.recording.ID.ChannelID, segment, len(data), piece.size, time.Now())
-		}
-		if chunk == nil {
-			chunk = data
-		} else {
-			chunk = append(chunk, data...)
-		}
-	}
-	return chunk, r.start == r.end, nil
-}
-
-// takeRange returns the part of data, which is at offset, that is still to be sent.
-func (r *clipReader) takeRange(data []byte, offset int) []byte {
-	data = slices.Clip(data[r.start-offset : min(r.end-offset, len(data))])
-	r.start += len(data)
-	return data
-}
-
-func (c *clip) buildPiece(ctx context.Context, segment *archive.Segment, piece clipPiece) (data []byte, err error) {
-	if data = slices.Concat(piece.gapChunks...); piece.extent.Size > 0 {
-		data, err = c.readSegment(ctx, segment, piece.source)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return piece.splice.RewriteSegment(data)
-}
-
-// readSegment bypasses the cache for a clip of over a quarter of its size, which would fill it and evict what other viewers play.
-func (c *clip) readSegment(ctx context.Context, segment *archive.Segment, selected source) ([]byte, error) {
-	if size := c.checkpoints[len(c.checkpoints)-1].offset; size > c.service.responses.maxSize/4 {
-		return c.service.archive.ReadMedia(ctx, c.recording.ID, selected.extent)
-	}
-	return c.service.readSegment(ctx, c.recording.ID, segment, selected)
+	return head.NewLongResponse(end - start), start, end
 }

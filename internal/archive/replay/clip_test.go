@@ -99,7 +99,7 @@ func TestLongClipHasABoundedIndex(t *testing.T) {
 	log.appendSegments(maxCheckpointCount+10, true)
 	log.appendEnd()
 	f := startFixture(t, "", log)
-	head := f.fetchRange("clip.mp4", "bytes=0-30000").body
+	head := f.fetchRange("clip.mp4", "bytes=0-200000").body
 	assert.InDelta(t, 12*(maxCheckpointCount+10)/2, strings.Index(head, "moof")-strings.Index(head, "sidx"), 40)
 	assert.Contains(t, f.fetchRange("clip.mp4", "bytes=-100").body, fmt.Sprintf("144p/%d.1", 100+maxCheckpointCount+9))
 }
@@ -129,6 +129,7 @@ func TestClipIsReadAtItsClientsPaceAndEndsWithItsAccess(t *testing.T) {
 
 func TestFailedStoreGivesRetryLaterOrAnAbortedFile(t *testing.T) {
 	f := startFixture(t, "", newLargeLog(t))
+	f.service.storeOutageTimeout = 0
 	response := f.sendRequest(http.MethodGet, "clip.mp4", "")
 	defer response.Body.Close()
 	f.store.isFailing.Store(true)

@@ -47,6 +47,9 @@ type testLog struct {
 	records     []*media.Record
 	next        media.Header
 	paddingSize int
+	// audioDelay, in ticks, is the age of a part's audio. With isSilent, parts have none.
+	audioDelay int64
+	isSilent   bool
 }
 
 func newTestLog(t testing.TB) *testLog {
@@ -59,7 +62,7 @@ func newTestLog(t testing.TB) *testLog {
 
 func (l *testLog) setFormat(format media.Format) {
 	l.next.Ladder, l.next.InitSections = format.Ladder(), nil
-	l.next.InitID++
+	l.next.InitID, l.isSilent = l.next.InitID+1, !format.HasAudio()
 	l.next.DiscontinuityCount++
 	for index := range format.Video {
 		section, err := fmp4.BuildInitSection(&format.Video[index], format.AudioConfig)
@@ -83,7 +86,10 @@ func (l *testLog) appendSegments(count int, startsWithKeyframe bool) {
 			data := fmt.Appendf(nil, "%s/%v%s", rung.Name, record.Position, strings.Repeat(" ", l.paddingSize))
 			fragment := fmp4.Fragment{
 				Video: []media.Frame{{DecodeTime: record.MediaTime, Duration: uint32(record.Duration), IsKeyframe: isKeyframe, Data: data}},
-				Audio: []media.Frame{{DecodeTime: record.MediaTime, Duration: uint32(record.Duration), Data: []byte("sound")}},
+				Audio: []media.Frame{{DecodeTime: record.MediaTime - l.audioDelay, Duration: uint32(record.Duration), Data: []byte("sound")}},
+			}
+			if l.isSilent {
+				fragment.Audio = nil
 			}
 			chunks, size := fragment.AppendSlices(nil)
 			record.Payload = append(record.Payload, slices.Concat(chunks...)...)
@@ -137,13 +143,22 @@ type observedStore struct {
 	objectstore.Store
 	mediaReadCount atomic.Int64
 	isFailing      atomic.Bool
+	// pendingFailureCount is the number of further reads of any object that fail.
+	pendingFailureCount atomic.Int64
 }
 
 func (s *observedStore) OpenRange(ctx context.Context, key string, offset, size int64) (io.ReadCloser, error) {
-	if s.mediaReadCount.Add(1); s.isFailing.Load() {
+	if s.mediaReadCount.Add(1); s.isFailing.Load() || s.pendingFailureCount.Add(-1) >= 0 {
 		return nil, errors.New("secret-bucket is down")
 	}
 	return s.Store.OpenRange(ctx, key, offset, size)
+}
+
+func (s *observedStore) Get(ctx context.Context, key string) ([]byte, objectstore.Version, error) {
+	if s.pendingFailureCount.Add(-1) >= 0 {
+		return nil, "", errors.New("secret-bucket has an internal error")
+	}
+	return s.Store.Get(ctx, key)
 }
 
 // fixture is an edge that has only a replay worker.

@@ -21,15 +21,19 @@ type mediaKey struct {
 	segmentName
 	// isMissing separates an estimate from the segment that may replace it.
 	isMissing bool
+	// object separates loads, so that none fails for a deleted object of an older state.
+	object archive.ObjectID
 }
 
 // loadMedia returns the requested range of a segment, its init section or its placeholder. It consults the index first, so the cache serves nothing that has expired.
 func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, request *request) (*httpserver.Response, error) {
+	if endNumber := recording.GetEndNumber(); !recording.IsEnded && request.number >= endNumber {
+		return nil, errNotRecordedYet
+	} else if request.number >= endNumber || request.number < recording.FirstNumber {
+		return nil, errNotRecorded
+	}
 	segment, err := recording.FindSegment(ctx, request.number)
 	if err != nil {
-		if !recording.IsEnded && request.number >= recording.GetEndNumber() {
-			return nil, errNotRecordedYet
-		}
 		return nil, err
 	}
 	if request.segmentName != getSegmentName(segment) && request.kind != kindInit {
@@ -54,7 +58,7 @@ func (s *Service) loadSource(ctx context.Context, id archive.RecordingID, segmen
 	if selected.initSection == nil || selected.extent.Size == 0 && (kind == kindSegment || kind == kindInBandSegment) {
 		return nil, errNotRecorded
 	}
-	key := mediaKey{id, kind, selected.rung, getSegmentName(segment), segment.IsMissing}
+	key := mediaKey{id, kind, selected.rung, getSegmentName(segment), segment.IsMissing, selected.extent.Object}
 	return s.loadResponse(ctx, key, func(ctx context.Context) (fields []httpserver.Field, body []byte, err error) {
 		switch kind {
 		case kindInit:
@@ -65,7 +69,7 @@ func (s *Service) loadSource(ctx context.Context, id archive.RecordingID, segmen
 			body, err = s.buildGap(ctx, segment, selected.initSection)
 		}
 		if err == nil && (kind == kindInBandSegment || kind == kindInBandGap) {
-			body, err = addParameterSets(segment, selected.initSection, body)
+			body, err = addParameterSets(selected.initSection, body)
 		}
 		return buildFields(mediaType, selectMediaLifetime(segment)), body, err
 	})
@@ -88,13 +92,12 @@ func (s *Service) readSegment(ctx context.Context, id archive.RecordingID, segme
 }
 
 // addParameterSets makes a segment decodable by a client that keeps the first init section of a playlist, as ffmpeg does.
-func addParameterSets(segment *archive.Segment, initSection, data []byte) ([]byte, error) {
+func addParameterSets(initSection, data []byte) ([]byte, error) {
 	format, err := fmp4.ReadFormat(initSection)
 	if err != nil {
 		return nil, err
 	}
-	splice := fmp4.Splice{FirstSequenceNumber: fmp4.CalculateSequenceNumber(media.Position{Sequence: segment.Sequence}), ParameterSets: fmp4.ReadParameterSets(format)}
-	return splice.RewriteSegment(data)
+	return fmp4.Splice{ParameterSets: fmp4.ReadParameterSets(format)}.RewriteSegment(initSection, data)
 }
 
 // buildGap returns a gray picture and silence. Some players request a gap in spite of its mark, and stop after an error.

@@ -166,7 +166,7 @@ func TestRouterListsBothEdgesAndRedirectsTheRest(t *testing.T) {
 	httpserver.Endpoint(func(_ *httpserver.Request, respond func(*httpserver.Response)) {
 		respond(f.route("latest/clip.mp4", "", ""))
 	}).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/", nil))
-	assert.Equal(t, "http://a/00000000000000a1/clip.mp4?end_date=2027-01-07T12:00:09Z", recorder.Header().Get("Location"), "the file of a running show has a fixed end")
+	assert.Regexp(t, `^http://a/00000000000000a1/clip.mp4\?end_date=2027-01-07T12:00:09Z&version=\w{16}$`, recorder.Header().Get("Location"), "the file of a running show has a fixed end")
 }
 
 func TestWindowsCoverTheRecordingOnceWithItsCues(t *testing.T) {

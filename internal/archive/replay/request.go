@@ -68,6 +68,8 @@ type request struct {
 	selection
 	// isInBand selects playlists whose segments carry their parameter sets once those have changed.
 	isInBand bool
+	// version is that of the clip to which the ranges of this URL refer, or empty.
+	version string
 }
 
 // selection is the part of a recording that a request asks for. The zero value is all of it.
@@ -150,13 +152,16 @@ func (r *request) parseQuery() error {
 	if err != nil {
 		return newRefusal(http.StatusBadRequest, "the query is malformed: %v", err)
 	}
-	for _, name := range []string{"start_date", "end_date", "cue", "date", "rung", "number"} {
+	for _, name := range []string{"start_date", "end_date", "cue", "date", "rung", "number", "version"} {
 		if texts := values[name]; len(texts) > 1 || len(texts) == 1 && texts[0] == "" {
 			return newRefusal(http.StatusBadRequest, "%s is %.40q, expected one value that is not empty", name, texts[:min(len(texts), 2)])
 		}
 	}
 	if r.kind == kindClip || r.kind == kindThumbnail {
 		r.rung = strings.Clone(values.Get("rung"))
+	}
+	if r.kind == kindClip {
+		r.version = values.Get("version")
 	}
 	switch {
 	case r.kind == kindOverview:
@@ -220,6 +225,7 @@ func (r *request) formatQuery() string {
 	addParameter("number", strconv.FormatUint(r.number, 10), r.kind == kindWindow && r.date.IsZero())
 	addParameter("rung", url.QueryEscape(r.rung), r.rung != "" && r.kind != kindPlaylist)
 	addParameter("in_band", "1", r.isInBand)
+	addParameter("version", url.QueryEscape(r.version), r.version != "")
 	if parameters == nil {
 		return ""
 	}

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -9,6 +10,12 @@ import (
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/transport/httpserver"
 )
+
+// unknownVersion is that of no clip, so an edge answers with the whole file.
+const unknownVersion = "unknown"
+
+// keepRedirectField makes ffmpeg seek in the file that it has opened. It requests each range from the router otherwise.
+var keepRedirectField = httpserver.Field{Name: "Cache-Control", Value: "private, max-age=86400"}
 
 var errNoEdge = refusal{frontend.NewRetryLater(frontend.ReasonOverloaded, "no edge is available")}
 
@@ -29,13 +36,29 @@ func (s *Service) countResponse(response *httpserver.Response) {
 	s.sentSize.Add(float64(max(response.BodySize(), 0)))
 }
 
-// setClipEnd gives a clip of a running show the end of its newest media, because the file must not grow between two requests for its ranges.
-func (s *Service) setClipEnd(ctx context.Context, recording *archive.Recording, request *request) (*archive.Recording, error) {
-	recording, selected, err := s.selectPlaylistRange(ctx, recording, request)
-	if err == nil && !recording.IsEnded {
-		request.endDate, err = findMediaEnd(ctx, recording, selected.firstNumber, selected.endNumber)
+// pinClip makes request name one file: it gives a clip of a running show the end of its newest media, and any clip its version.
+func (s *Service) pinClip(ctx context.Context, recording *archive.Recording, request *request) (err error) {
+	isGrowing := false
+	if request.cueID == "" && request.endDate.IsZero() {
+		var selected segmentRange
+		if recording, selected, err = s.selectPlaylistRange(ctx, recording, request); err == nil && !recording.IsEnded {
+			isGrowing = true
+			request.endDate, err = findMediaEnd(ctx, recording, selected.firstNumber, selected.endNumber)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return recording, err
+	_, file, err := s.planClip(ctx, recording, request)
+	if err != nil {
+		return err
+	}
+	// A client that resumes a growing clip at the router has the start of a shorter file.
+	if start, _, _ := httpserver.ParseRange(request.Range, len(file.head)+file.getEnd().offset); isGrowing && start > 0 {
+		request.version = cmp.Or(request.version, unknownVersion)
+	}
+	request.version = cmp.Or(request.version, file.formatVersion())
+	return nil
 }
 
 func (s *Service) buildRoute(ctx context.Context, original frontend.ReplayRequest, selectBaseURLs func() []string) (*httpserver.Response, error) {
@@ -51,24 +74,22 @@ func (s *Service) buildRoute(ctx context.Context, original frontend.ReplayReques
 			return nil, err
 		}
 	}
-	recording, err := s.readRecording(ctx, request.id)
-	if err != nil {
-		return nil, err
-	}
+	var response *httpserver.Response
+	err = s.useRecording(ctx, request.id, func(recording *archive.Recording) (err error) {
+		response, err = s.buildRouteFromState(ctx, recording, new(*request), selectBaseURLs)
+		return err
+	})
+	return response, err
+}
+
+// buildRouteFromState modifies request.
+func (s *Service) buildRouteFromState(
+	ctx context.Context, recording *archive.Recording, request *request, selectBaseURLs func() []string,
+) (_ *httpserver.Response, err error) {
 	// The router makes the checks that need only the index, so that a refusal takes one request.
 	switch request.kind {
 	case kindClip:
-		if request.cueID == "" && request.endDate.IsZero() {
-			if recording, err = s.setClipEnd(ctx, recording, request); err != nil {
-				return nil, err
-			}
-		}
-		if request.rung != "" {
-			_, err = findRung(recording, request.rung)
-		}
-		if err == nil {
-			_, _, err = s.selectClipRange(ctx, recording, request)
-		}
+		err = s.pinClip(ctx, recording, request)
 	case kindThumbnail:
 		_, _, _, err = s.findSegmentAt(ctx, recording, request)
 	}
@@ -91,5 +112,9 @@ func (s *Service) buildRoute(ctx context.Context, original frontend.ReplayReques
 	}
 	// The name is one of fixedNames, and the query is escaped.
 	location := httpserver.Field{Name: "Location", Value: baseURLs[0] + request.name + request.formatQuery()}
-	return httpserver.NewResponse(http.StatusFound, []httpserver.Field{location, frontend.NoStoreField, frontend.AllowOriginField}), nil
+	caching := frontend.NoStoreField
+	if request.kind == kindClip && frontend.IsFFmpeg(request.UserAgent) {
+		caching = keepRedirectField
+	}
+	return httpserver.NewResponse(http.StatusFound, []httpserver.Field{location, caching, frontend.AllowOriginField}), nil
 }

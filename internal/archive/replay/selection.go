@@ -65,8 +65,31 @@ func findRange(ctx context.Context, recording *archive.Recording, startDate, end
 	if firstNumber == endNumber {
 		return segmentRange{}, describeEmptyRange(ctx, recording)
 	}
+	if !endDate.IsZero() {
+		if endNumber, err = findStableEnd(ctx, recording, firstNumber, endNumber, endDate); err != nil {
+			return segmentRange{}, err
+		}
+	}
 	firstNumber, err = findKeyframeSegment(ctx, recording, firstNumber)
 	return segmentRange{firstNumber, endNumber, recording.IsEnded || !endDate.IsZero() && !recording.EndDate.Before(endDate)}, err
+}
+
+// findStableEnd ends a range with its first segment that has media up to endDate. Dates have jitter, so a segment that is recorded
+// later can start before endDate too, and would extend a range that has been served.
+func findStableEnd(ctx context.Context, recording *archive.Recording, firstNumber, endNumber uint64, endDate time.Time) (uint64, error) {
+	candidateNumber, candidateEndNumber, err := recording.FindNumbers(ctx, endDate.Add(-time.Nanosecond), endDate)
+	if err != nil {
+		return 0, err
+	}
+	for segment, err := range recording.Segments(ctx, max(candidateNumber, firstNumber), min(candidateEndNumber, endNumber)) {
+		if err != nil {
+			return 0, err
+		}
+		if hasMedia(segment) && !segment.GetEndDate().Before(endDate) {
+			return segment.Number + 1, nil
+		}
+	}
+	return endNumber, nil
 }
 
 func describeEmptyRange(ctx context.Context, recording *archive.Recording) error {

@@ -65,5 +65,5 @@ func TestClipOfARunningShowLeavesOutTheHostsLastAbsence(t *testing.T) {
 	httpserver.Endpoint(func(_ *httpserver.Request, respond func(*httpserver.Response)) {
 		respond(f.route("latest/clip.mp4", "", ""))
 	}).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/", nil))
-	assert.Equal(t, "http://a/00000000000000a1/clip.mp4?end_date="+formatOffsetDate(3), recorder.Header().Get("Location"))
+	assert.Regexp(t, `^http://a/00000000000000a1/clip.mp4\?end_date=`+formatOffsetDate(3)+`&version=\w{16}$`, recorder.Header().Get("Location"))
 }

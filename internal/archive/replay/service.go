@@ -60,6 +60,8 @@ type Service struct {
 	sentSize      prometheus.Counter
 	errorCount    prometheus.Counter
 	usage         usageMeter
+	// storeOutageTimeout is defaultStoreOutageTimeout, except in tests.
+	storeOutageTimeout time.Duration
 }
 
 // NewService returns a service with empty caches.
@@ -67,7 +69,8 @@ func NewService(config Config) *Service {
 	cacheSize, factory := cmp.Or(config.CacheSize, DefaultCacheSize), promauto.With(config.Registerer)
 	service := &Service{
 		archive: config.Archive, states: newCache(cacheSize/8, stateLifetime), responses: newCache(cacheSize-cacheSize/8, 0),
-		thumbnails: newThumbnailDecoder(), logger: cmp.Or(config.Logger, slog.Default()), errorLogging: rate.Sometimes{Interval: 10 * time.Second},
+		storeOutageTimeout: defaultStoreOutageTimeout,
+		thumbnails:         newThumbnailDecoder(), logger: cmp.Or(config.Logger, slog.Default()), errorLogging: rate.Sometimes{Interval: 10 * time.Second},
 		responseCount: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "vaselka_replay_responses_total", Help: "Responses to authorized requests for recordings, by status code.",
 		}, []string{"code"}),
@@ -113,8 +116,11 @@ func (s *Service) describeError(err error) *httpserver.Response {
 
 // readRecording returns a recent state of a recording that has media.
 func (s *Service) readRecording(ctx context.Context, id archive.RecordingID) (*archive.Recording, error) {
-	recording, err := loadCached(ctx, s.states, id, func(ctx context.Context) (*archive.Recording, int, error) {
-		recording, err := s.archive.ReadRecording(ctx, id)
+	recording, err := loadCached(ctx, s.states, id, func(ctx context.Context) (recording *archive.Recording, _ int, err error) {
+		err = retryTransient(ctx, func() (err error) {
+			recording, err = s.archive.ReadRecording(ctx, id)
+			return err
+		})
 		if errors.Is(err, archive.ErrNotFound) {
 			return nil, 0, nil
 		}
@@ -131,7 +137,11 @@ type latestKey struct{ channelID uint64 }
 // findLatestBroadcast returns the ID of a channel's newest broadcast, or 0.
 func (s *Service) findLatestBroadcast(ctx context.Context, channelID uint64) (media.TimelineID, error) {
 	return loadCached(ctx, s.states, latestKey{channelID}, func(ctx context.Context) (media.TimelineID, int, error) {
-		latest, err := s.archive.FindLatestRecording(ctx, channelID)
+		var latest *archive.Recording
+		err := retryTransient(ctx, func() (err error) {
+			latest, err = s.archive.FindLatestRecording(ctx, channelID)
+			return err
+		})
 		if errors.Is(err, archive.ErrNotFound) {
 			return 0, 0, nil
 		} else if err != nil {
@@ -165,16 +175,20 @@ func (s *Service) listCues(ctx context.Context, recording *archive.Recording) ([
 // reply is a response, and the source of its body if that is too long to be held in memory.
 type reply struct {
 	response *httpserver.Response
-	// readChunk returns the next piece of the body, and whether it is the last. It is nil if response is complete.
+	// readChunk returns the next piece of the body, which can be empty, and whether it is the last. It is nil if response is complete.
 	readChunk func(ctx context.Context) (chunk []byte, isLast bool, err error)
 }
 
 // buildReply answers a request at an edge.
-func (s *Service) buildReply(ctx context.Context, request *request) (result reply, _ error) {
-	recording, err := s.readRecording(ctx, request.id)
-	if err != nil {
-		return reply{}, err
-	}
+func (s *Service) buildReply(ctx context.Context, request *request) (result reply, err error) {
+	err = s.useRecording(ctx, request.id, func(recording *archive.Recording) (err error) {
+		result, err = s.buildReplyFromState(ctx, recording, request)
+		return err
+	})
+	return result, err
+}
+
+func (s *Service) buildReplyFromState(ctx context.Context, recording *archive.Recording, request *request) (result reply, err error) {
 	switch request.kind {
 	case kindMultivariant:
 		result.response, err = s.buildMultivariant(ctx, recording, request, []string{""})

@@ -91,7 +91,7 @@ func (s *Service) loadThumbnail(ctx context.Context, recording *archive.Recordin
 	// The segment's date is that of its first picture.
 	offsetTicks := media.DurationToTicks(request.date.Sub(segment.Date) + time.Millisecond)
 	dueCount, _ := slices.BinarySearch(times, times[0]+offsetTicks+1)
-	key := thumbnailKey{mediaKey{id: recording.ID, rung: selected.rung, segmentName: getSegmentName(segment)}, max(dueCount-1, 0), request.rung == ""}
+	key := thumbnailKey{mediaKey{id: recording.ID, rung: selected.rung, segmentName: getSegmentName(segment), object: selected.extent.Object}, max(dueCount-1, 0), request.rung == ""}
 	return s.loadResponse(ctx, key, func(ctx context.Context) ([]httpserver.Field, []byte, error) {
 		image, err := s.thumbnails.decodePicture(ctx, request.Client, times[key.pictureIndex], key.isScaled, func() ([]byte, error) {
 			return s.readFromKeyframe(ctx, recording, segment, selected)
@@ -175,7 +175,7 @@ func (d *thumbnailDecoder) decodePicture(
 	}
 	_ = syscall.Setpriority(syscall.PRIO_PROCESS, command.Process.Pid, decoderNiceness) // It fails only if the process has ended.
 	if err := command.Wait(); err != nil || image.Len() == 0 {
-		return nil, fmt.Errorf("ffmpeg decoded no thumbnail (%s): %.300s", command.ProcessState, &messages)
+		return nil, finalError{fmt.Errorf("ffmpeg decoded no thumbnail (%s): %.300s", command.ProcessState, &messages)}
 	}
 	return bytes.Clone(image.Bytes()), nil
 }

@@ -208,7 +208,9 @@ func (w *worker) releaseSlot(download *exchange) {
 func (w *worker) sendChunk(download *exchange, chunk []byte, isLast bool) {
 	w.allowance.size -= float64(len(chunk))
 	w.service.sentSize.Add(float64(len(chunk)))
-	download.stream.Append(chunk, nil)
+	if len(chunk) > 0 {
+		download.stream.Append(chunk, nil)
+	}
 	if isLast {
 		w.releaseSlot(download)
 		download.stream.End()

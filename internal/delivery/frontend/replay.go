@@ -39,8 +39,8 @@ func ParseReplayPath(path string) Target {
 type ReplayRequest struct {
 	ChannelID uint64
 	// Resource starts with the broadcast's ID.
-	Resource, Query, Range, UserAgent string
-	IsHead, AcceptsGzip               bool
+	Resource, Query, Range, IfRange, UserAgent string
+	IsHead, AcceptsGzip                        bool
 	// Client has a share of the worker's limited resources. A router does not set it.
 	Client clientshare.Client
 	// CheckAccess returns a refusal if the authorization no longer holds, and otherwise nil. It must be called on the request's worker.
@@ -50,7 +50,7 @@ type ReplayRequest struct {
 // NewReplayRequest copies what is needed of request, which its handler must not keep.
 func NewReplayRequest(request *httpserver.Request, target Target, channelID uint64) ReplayRequest {
 	return ReplayRequest{
-		ChannelID: channelID, Resource: target.Resource, Query: request.Query, Range: request.Range, UserAgent: request.UserAgent,
+		ChannelID: channelID, Resource: target.Resource, Query: request.Query, Range: request.Range, IfRange: request.IfRange, UserAgent: request.UserAgent,
 		IsHead: request.Method == http.MethodHead, AcceptsGzip: request.AcceptsEncoding("gzip"),
 	}
 }

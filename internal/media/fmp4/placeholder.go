@@ -41,11 +41,7 @@ func (p *Placeholder) AppendPart(slices [][]byte, position media.Position, start
 			{DecodeTime: startTime, Duration: uint32(middleTime - startTime), IsKeyframe: true, Data: p.pictures[0]},
 			{DecodeTime: middleTime, Duration: uint32(endTime - middleTime), IsKeyframe: true, Data: p.pictures[1]},
 		},
-	}
-	if frame, step := p.silentFrame, int64(p.silentFrame.Duration); frame.Data != nil {
-		for frame.DecodeTime = (startTime + step - 1) / step * step; frame.DecodeTime < endTime; frame.DecodeTime += step {
-			fragment.Audio = append(fragment.Audio, frame)
-		}
+		Audio: ListSilentFrames(p.silentFrame, startTime, endTime),
 	}
 	slices, _ = fragment.AppendSlices(slices)
 	return slices

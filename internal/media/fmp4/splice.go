@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -11,14 +12,12 @@ import (
 	"vaselka/internal/media/avc"
 )
 
-// Splice describes how a segment joins a stream that has another origin of time, or another init section.
+// Splice describes what a segment needs to join a stream that has another init section.
 type Splice struct {
-	// TimeOffset is added to every decode time. A track of a fragment that would start before 0 starts there.
-	TimeOffset int64
-	// FirstSequenceNumber is that of the first fragment.
-	FirstSequenceNumber uint32
-	// ParameterSets is a result of ReadParameterSets or nil, and precedes the data of the first picture, which must be in the first fragment.
+	// ParameterSets is a result of ReadParameterSets or nil. It precedes the data of the first picture and of each keyframe.
 	ParameterSets []byte
+	// SilentFrame is a result of aac.BuildSilentFrame for a segment without audio, or zero.
+	SilentFrame media.Frame
 }
 
 // ReadFormat returns the tracks of a result of BuildInitSection.
@@ -59,75 +58,115 @@ func ReadFragments(initSection, segment []byte) (fragments []Fragment, _ error) 
 	}
 }
 
-// RewriteSegment returns a spliced copy of segment, which is longer by the size of ParameterSets. It changes fields in place, so
-// the size does not depend on the release that wrote the segment.
-func (s Splice) RewriteSegment(segment []byte) ([]byte, error) {
-	root := newParser("segment", append(make([]byte, 0, len(segment)+len(s.ParameterSets)), segment...))
-	sequenceNumber, offset, growth, insertionOffset := s.FirstSequenceNumber, 0, len(s.ParameterSets), 0
+// RewriteSegment returns a spliced copy of segment. Its sequence numbers and captions stay.
+func (s Splice) RewriteSegment(initSection, segment []byte) ([]byte, error) {
+	fragments, err := ReadFragments(initSection, segment)
+	if err != nil {
+		return nil, err
+	}
+	var chunks [][]byte
+	root, isFirstPicture := newParser("segment", segment), true
 	for box := range root.listChildren() {
-		boxSize := boxHeaderSize + len(box.remaining)
-		switch box.boxType {
-		case "moof":
-			header := box.requireChild("mfhd")
-			header.readVersion()
-			header.rewriteField(4, func(int64) int64 { return int64(sequenceNumber) })
-			for track := range box.listChildren() {
-				if track.boxType == "traf" {
-					s.rewriteTrack(track, growth)
-				}
-			}
-			sequenceNumber++
-		case "mdat":
-			if binary.BigEndian.PutUint32(root.remaining[offset:], uint32(boxSize+growth)); growth > 0 {
-				insertionOffset, growth = offset+boxHeaderSize, 0
+		if box.boxType == "emsg" {
+			chunks = append(chunks, appendWholeBox(nil, box.boxType, box.remaining))
+		}
+		if box.boxType != "moof" || len(fragments) == 0 {
+			continue
+		}
+		fragment, header := fragments[0], box.requireChild("mfhd")
+		header.readVersion()
+		fragments, fragment.SequenceNumber = fragments[1:], uint32(header.readUint(4))
+		for index := range fragment.Video {
+			if frame := &fragment.Video[index]; frame.IsKeyframe || isFirstPicture {
+				frame.Data, isFirstPicture = slices.Concat(s.ParameterSets, frame.Data), false
 			}
 		}
-		offset += boxSize
+		if count := len(fragment.Video); count > 0 && s.SilentFrame.Data != nil {
+			startTime, last := fragment.Video[0].DecodeTime, fragment.Video[count-1]
+			fragment.Audio = ListSilentFrames(s.SilentFrame, startTime, min(last.DecodeTime+int64(last.Duration), startTime+maxSilenceTicks))
+		}
+		chunks, _ = fragment.AppendSlices(chunks)
 	}
-	if growth > 0 {
-		root.fail("there is no mdat box for the parameter sets")
-	}
-	if *root.err != nil {
-		return nil, *root.err
-	}
-	return slices.Insert(root.remaining, insertionOffset, s.ParameterSets...), nil
+	return slices.Concat(chunks...), *root.err
 }
 
-// rewriteTrack takes a traf box, whose fragment's media data gains growth bytes before the first picture.
-func (s Splice) rewriteTrack(track *parser, growth int) {
-	header, timing, run := track.requireChild("tfhd"), track.requireChild("tfdt"), track.requireChild("trun")
-	timeSize, _ := timing.readVersion()
-	timing.rewriteField(timeSize, func(time int64) int64 { return max(time+s.TimeOffset, 0) })
-	if growth == 0 {
-		return
+// maxSilenceTicks bounds the silence of one fragment, whatever durations its pictures have.
+const maxSilenceTicks = 60 * media.Timescale
+
+// ListSilentFrames returns the copies of silentFrame that start in [startTime, endTime), at multiples of its duration. It returns
+// none for the zero frame.
+func ListSilentFrames(silentFrame media.Frame, startTime, endTime int64) (frames []media.Frame) {
+	if frame, step := silentFrame, int64(silentFrame.Duration); frame.Data != nil {
+		for frame.DecodeTime = (startTime + step - 1) / step * step; frame.DecodeTime < endTime; frame.DecodeTime += step {
+			frames = append(frames, frame)
+		}
 	}
-	addGrowth := func(size int64) int64 { return size + int64(growth) }
-	header.readVersion()
-	_, flags := run.readVersion()
-	if flags&runHasDataOffset == 0 || flags&runHasSize == 0 {
-		run.fail("flags are %#x, expected a data offset and the size of each sample", flags)
-	}
-	run.readUint(4) // sample_count
-	if header.readUint(4) != videoTrackID {
-		run.rewriteField(4, addGrowth)
-		return
-	}
-	run.readUint(4) // data_offset
-	run.readOptional(flags, runHasFirstSampleFlags, 0)
-	run.readOptional(flags, runHasDuration, 0)
-	run.rewriteField(4, addGrowth)
+	return frames
 }
 
-// rewriteField replaces the next big-endian integer of size bytes.
-func (p *parser) rewriteField(size int, convert func(int64) int64) {
-	var padded [8]byte
-	field := p.readBytes(size)
-	copy(padded[8-size:], field)
-	binary.BigEndian.PutUint64(padded[:], uint64(convert(int64(binary.BigEndian.Uint64(padded[:])))))
-	copy(field, padded[8-size:])
+// zeroData stands for the data of the pictures in a Joiner, of which only the size is needed.
+var zeroData [maxMediaDataSize]byte
+
+// Joiner makes one fragment of the frames of several. It keeps no picture's data. Each track has a single run, because ffmpeg
+// inserts the samples of an earlier fragment before the last run of a later one.
+type Joiner struct{ video, audio []media.Frame }
+
+// AddVideo appends a picture, and delays it if it does not follow the previous one.
+func (j *Joiner) AddVideo(frame media.Frame) {
+	frame.Data, frame.DecodeTime = zeroData[:len(frame.Data)], max(frame.DecodeTime, 0)
+	if count := len(j.video); count > 0 {
+		frame.DecodeTime = max(frame.DecodeTime, j.video[count-1].DecodeTime+1)
+	}
+	j.video = append(j.video, frame)
 }
 
-// Subsegment is a run of fragments at which a player can start.
+// AddAudio appends a copy of an audio frame, unless it starts before time 0 or does not follow the previous one.
+func (j *Joiner) AddAudio(frame media.Frame) {
+	if count := len(j.audio); frame.DecodeTime >= 0 && (count == 0 || frame.DecodeTime > j.audio[count-1].DecodeTime) {
+		frame.Data = bytes.Clone(frame.Data)
+		j.audio = append(j.audio, frame)
+	}
+}
+
+// BuildHead returns what precedes the pictures' data in a fragment of size bytes: the moof box, and the start of the mdat box
+// with the audio and padding.
+func (j *Joiner) BuildHead(sequenceNumber uint32, size int) ([]byte, error) {
+	video, audio := newRun(videoTrackID, j.video), newRun(audioTrackID, j.audio)
+	moofSize := boxHeaderSize + fragmentHeaderSize + video.getTrackBoxSize() + audio.getTrackBoxSize()
+	headSize := size - sumDataSizes(j.video)
+	if missingSize := moofSize + boxHeaderSize + sumDataSizes(j.audio) - headSize; missingSize > 0 {
+		return nil, fmt.Errorf("a fragment of %d pictures has size %d, expected at most %d", len(j.video), size+missingSize, size)
+	}
+	head := appendBox(make([]byte, 0, headSize), moofSize, "moof")
+	head = appendBox(head, fragmentHeaderSize, "mfhd", 0, sequenceNumber)
+	head = audio.appendTrackBox(video.appendTrackBox(head, 0, headSize), 0, moofSize+boxHeaderSize)
+	head = appendBox(head, size-moofSize, "mdat")
+	for _, frame := range j.audio {
+		head = append(head, frame.Data...)
+	}
+	return head[:headSize], nil
+}
+
+// DeclareDuration returns a result of BuildInitSection with an mehd box (ISO/IEC 14496-12 section 8.8.2). Firefox takes the
+// duration of a fragmented file only from that.
+func DeclareDuration(initSection []byte, durationTicks int64) []byte {
+	var movieTimescale int64
+	return rewriteBoxes(initSection, func(boxType string, body []byte) []byte {
+		switch boxType {
+		case "mvhd":
+			header := newParser(boxType, body)
+			timeSize, _ := header.readVersion()
+			header.readBytes(2 * timeSize) // creation_time and modification_time
+			movieTimescale = int64(header.readUint(4))
+		case "mvex":
+			duration := binary.BigEndian.AppendUint64(appendFields(nil, boxVersion1), uint64(durationTicks*movieTimescale/media.Timescale))
+			return append(appendWholeBox(nil, "mehd", duration), body...)
+		}
+		return body
+	})
+}
+
+// Subsegment is one fragment at which a player can start. After a seek, ffmpeg and Chromium skip any further fragment of a subsegment.
 type Subsegment struct {
 	Size int
 	// Duration is in ticks.
@@ -135,7 +174,7 @@ type Subsegment struct {
 }
 
 // AppendSegmentIndex appends a sidx box (ISO/IEC 14496-12 section 8.16.3) for subsegments, which directly follow it and start at time 0.
-// With it, a player knows a file's duration and can seek in it without reading every fragment.
+// With it, a player can seek in a file without reading every fragment.
 func AppendSegmentIndex(boxes []byte, subsegments []Subsegment) []byte {
 	const fixedSize, referenceSize, startsWithAccessPoint = 32, 12, 1 << 31
 	boxes = appendBox(boxes, fixedSize+referenceSize*len(subsegments), "sidx", 0, videoTrackID, media.Timescale, 0, 0)

@@ -7,37 +7,76 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/media"
+	"vaselka/internal/media/avc"
 )
 
-func buildSegment(firstSequenceNumber uint32, timeOffset int64, firstPicture string) []byte {
-	var chunks [][]byte
-	for index, picture := range []string{firstPicture, "next"} {
+func buildSegment(firstPicture, laterKeyframe string, silentFrame media.Frame) []byte {
+	chunks := [][]byte{AppendCaption(nil, &media.Caption{Text: "hello"})}
+	for index, picture := range []string{firstPicture, "next", laterKeyframe} {
 		time := int64(9000 + 6000*index)
 		fragment := Fragment{
-			SequenceNumber: firstSequenceNumber + uint32(index), TimeOffset: timeOffset,
-			Video: []media.Frame{{DecodeTime: time, IsKeyframe: index == 0, Data: []byte(picture)}, {DecodeTime: time + 3000, Duration: 3000, Data: []byte("delta")}},
-			Audio: []media.Frame{{DecodeTime: time + 10, Duration: 6000, Data: []byte("sound")}},
+			SequenceNumber: 70 + uint32(index), Audio: ListSilentFrames(silentFrame, time, time+6000),
+			Video: []media.Frame{{DecodeTime: time, IsKeyframe: index == 2, Data: []byte(picture)}, {DecodeTime: time + 3000, Duration: 3000, Data: []byte("delta")}},
 		}
 		chunks, _ = fragment.AppendSlices(chunks)
 	}
 	return slices.Concat(chunks...)
 }
 
+func buildSpliceInitSection(t testing.TB) []byte {
+	format := avc.BuildPlaceholderFormat(media.Ladder{{Name: "72p", Width: 128, Height: 72, Codecs: "avc1.42c033,mp4a.40.2"}})
+	section, err := BuildInitSection(&format.Video[0], format.AudioConfig)
+	require.NoError(t, err)
+	return section
+}
+
+var testSilentFrame = media.Frame{Duration: 1920, Data: []byte("silence")}
+
 func TestSplicedSegmentEqualsOneThatWasWrittenSo(t *testing.T) {
-	original := buildSegment(70, 0, "key")
-	for _, parameterSets := range []string{"", "sets "} {
-		spliced, err := Splice{TimeOffset: -9000, FirstSequenceNumber: 1, ParameterSets: []byte(parameterSets)}.RewriteSegment(original)
+	original := buildSegment("first", "key", media.Frame{})
+	for _, splice := range []Splice{{}, {ParameterSets: []byte("sets ")}, {SilentFrame: testSilentFrame}} {
+		spliced, err := splice.RewriteSegment(buildSpliceInitSection(t), original)
 		require.NoError(t, err)
-		require.Equal(t, buildSegment(1, -9000, parameterSets+"key"), spliced)
+		require.Equal(t, buildSegment(string(splice.ParameterSets)+"first", string(splice.ParameterSets)+"key", splice.SilentFrame), spliced)
 	}
-	require.Equal(t, buildSegment(70, 0, "key"), original, "a cache shares the original")
+	require.Equal(t, buildSegment("first", "key", media.Frame{}), original, "a cache shares the original")
+}
+
+func TestJoinedFragmentHasTheFramesOfItsPartsAndTheGivenSize(t *testing.T) {
+	initSection, segment := buildSpliceInitSection(t), buildSegment("first", "key", testSilentFrame)
+	fragments, err := ReadFragments(initSection, segment)
+	require.NoError(t, err)
+	var joiner Joiner
+	var expected Fragment
+	var pictures []byte
+	for _, fragment := range fragments {
+		for _, frame := range fragment.Video {
+			joiner.AddVideo(frame)
+			expected.Video, pictures = append(expected.Video, frame), append(pictures, frame.Data...)
+		}
+		for _, frame := range fragment.Audio {
+			joiner.AddAudio(frame)
+			joiner.AddAudio(frame) // An overlap is dropped.
+			expected.Audio = append(expected.Audio, frame)
+		}
+	}
+	head, err := joiner.BuildHead(1, len(segment))
+	require.NoError(t, err)
+	require.Len(t, head, len(segment)-len(pictures))
+	joined, err := ReadFragments(initSection, append(head, pictures...))
+	require.NoError(t, err)
+	require.Equal(t, []Fragment{expected}, joined)
+	_, err = joiner.BuildHead(1, 100)
+	require.ErrorContains(t, err, "expected at most 100")
 }
 
 func FuzzRewriteSegment(f *testing.F) {
-	f.Add(buildSegment(70, 0, "key"), []byte("sets"))
+	initSection := buildSpliceInitSection(f)
+	f.Add(buildSegment("first", "key", testSilentFrame), []byte("sets"))
 	f.Fuzz(func(t *testing.T, segment, parameterSets []byte) {
-		if spliced, err := (Splice{TimeOffset: -1, ParameterSets: parameterSets}).RewriteSegment(segment); err == nil {
-			require.Len(t, spliced, len(segment)+len(parameterSets))
+		_, readErr := ReadFragments(initSection, segment)
+		if _, err := (Splice{parameterSets, testSilentFrame}).RewriteSegment(initSection, segment); err == nil {
+			require.NoError(t, readErr)
 		}
 	})
 }

@@ -138,7 +138,7 @@ func (d *headerDecoder) decodeBlock(block []byte, fields *fieldCollector, paths 
 			return errHeaderListTooLarge
 		}
 	}
-	if isSplit && fields.isValid() && fields.size <= maxHeadSize && request.IfNoneMatch == "" && request.contentLengths == nil {
+	if isSplit && fields.isValid() && fields.size <= maxHeadSize && request.IfNoneMatch == "" && request.IfRange == "" && request.contentLengths == nil {
 		*template = requestTemplate{
 			shape, fields.size - fields.pathSize, request.Method, request.AcceptEncoding, request.Range, request.CMCD, request.UserAgent,
 			request.CDNSecret, request.Origin, request.ForwardedFor, request.IsForwardedTLS, request.HasPlaybackSession,

@@ -22,6 +22,7 @@ type Request struct {
 	Range          string
 	CMCD           string
 	IfNoneMatch    string
+	IfRange        string
 	UserAgent      string
 	CDNSecret      string
 	VerifierSecret string
@@ -71,6 +72,8 @@ func (r *Request) addField(name, value string) {
 		r.contentLengths = append(r.contentLengths, value)
 	case "if-none-match":
 		r.IfNoneMatch = joinValues(&r.joined.ifNoneMatch, r.IfNoneMatch, value)
+	case "if-range":
+		r.IfRange = value
 	case "user-agent":
 		r.UserAgent = value
 	case "vaselka-cdn-secret":
