@@ -31,7 +31,7 @@ Restating every running cue as a new revision at each new timeline would have ke
 ## What went wrong
 
 A seeded model of three timelines, with lost and late segments in random order, found two mistakes in the first version. An update ended the highest lower revision in the root, which is the wrong one if the
-right one has moved to a page. And an end that was first seen after a gap kept that position, and was taken for undone. 1,500 seeds pass now, and the gate runs 70.
+right one has moved to a page. And an end that was first seen after a gap kept that position, and was taken for undone. 1,500 seeds pass now, and the gate runs 18, with those two.
 
 ## Captions
 

@@ -48,6 +48,10 @@ func TestWebhooksOutlastACompactionWithoutASender(t *testing.T) {
 		return senders.Value[sender.Name]
 	})
 	sender.Kill()
+	harness.WaitUntil(t, "etcd's leader, which the sender may have been", func() bool {
+		_, err := replication.NewStates(client).Get(t.Context(), "shop")
+		return err == nil
+	})
 	host := harness.StartChannel(t, cluster, "shop")
 	waitForPresence := func(isAway bool) {
 		harness.WaitUntil(t, "the host's presence", func() bool {
