@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/url"
 	"path"
-	"strconv"
 	"strings"
 	"time"
 
@@ -24,24 +23,21 @@ var replayOverloadedResponse = frontend.NewRetryLater(frontend.ReasonOverloaded,
 // and usually a backup pathway, or nothing.
 type ReplayRouter func(ctx context.Context, request frontend.ReplayRequest, selectBaseURLs func() []string) *httpserver.Response
 
-// NewReplayEndpoint returns the endpoint for frontend.ReplayPathPrefix. route is nil without an archive.
+// NewReplayEndpoint returns the endpoint for frontend.ReplayPathPrefix. route is nil without an archive. It counts its own
+// responses, because a 503 in the router's count pages for a lack of edges.
 func (r *Router) NewReplayEndpoint(route ReplayRouter) httpserver.Endpoint {
 	semaphore := make(chan struct{}, maxReplayLookupCount)
 	return func(request *httpserver.Request, respond func(*httpserver.Response)) {
-		countAndRespond := func(response *httpserver.Response) {
-			r.responseCount.WithLabelValues(strconv.Itoa(response.Status())).Inc()
-			respond(response)
-		}
 		select {
 		case semaphore <- struct{}{}:
 		default:
-			countAndRespond(replayOverloadedResponse)
+			respond(replayOverloadedResponse)
 			return
 		}
 		copied := *request
 		go func() {
 			defer func() { <-semaphore }()
-			countAndRespond(r.routeReplay(&copied, route))
+			respond(r.routeReplay(&copied, route))
 		}()
 	}
 }

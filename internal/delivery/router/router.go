@@ -106,7 +106,7 @@ func New(config Config) (router *Router, err error) {
 	router = &Router{
 		config: config,
 		responseCount: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
-			Name: "vaselka_router_responses_total", Help: "Responses to playback requests, by status code.",
+			Name: "vaselka_router_responses_total", Help: "Responses to requests for live playback, by status code.",
 		}, []string{"code"}),
 		cdnViewerCount: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "vaselka_router_cdn_assignments_total", Help: "Selections of a CDN as a viewer's first pathway. The empty name stands for the edges.",
