@@ -184,3 +184,13 @@ func TestLateSegmentsOfAThinnedRecordingKeepOneRung(t *testing.T) {
 	}
 	require.Equal(t, mediatest.Ladder[1:], recording.Ladder)
 }
+
+func TestUnknownNameThatIsNoSizeKeepsTheHighestRung(t *testing.T) {
+	for name, expected := range map[string]int{"4k": 1, "best": 1, "2160p": 1, "360p": 0, "360": 0} {
+		store, written := writeEndedRecording(t, 3)
+		settings := metadata.RecordingSettings{ThinningSeconds: 1, ThinnedRung: name, RecordedRungs: []string{name}}
+		recording, _ := applyRetention(t, store, settings, written.EndDate.Add(time.Hour))
+		require.Equal(t, mediatest.Ladder[expected:expected+1], recording.Ladder, name)
+		require.Equal(t, media.RungSet(1<<expected), settings.SelectRecordedRungs(mediatest.Ladder), name)
+	}
+}

@@ -22,10 +22,8 @@ func (s *Segment) selectKeptRung(rungName string) int {
 	}
 	if len(stored) == 0 {
 		return -1
-	} else if rungName == "" {
-		rungName = stored[len(stored)-1].Name
 	}
-	return s.Format.Ladder.FindRung(stored[stored.FindNearestRung(rungName)].Name)
+	return s.Format.Ladder.FindRung(stored[stored.FindRungToKeep(rungName)].Name)
 }
 
 // keepRung returns a copy of the segment with only the extent that outlasts the thinning.

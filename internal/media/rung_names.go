@@ -1,6 +1,7 @@
 package media
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -21,4 +22,15 @@ func (l Ladder) FindNearestRung(name string) (nearest int) {
 		}
 	}
 	return nearest
+}
+
+var sizeNamePattern = regexp.MustCompile(`^[0-9]+([pP]|$)`)
+
+// FindRungToKeep is FindNearestRung for a choice that discards the other rungs. A name that the ladder lacks, and that is no size such
+// as 720p, stands for the highest.
+func (l Ladder) FindRungToKeep(name string) int {
+	if l.FindRung(name) < 0 && !sizeNamePattern.MatchString(name) {
+		return len(l) - 1
+	}
+	return l.FindNearestRung(name)
 }

@@ -8,6 +8,7 @@ Found by independent tests of recording, of the operator's tools, and of disks a
 - Archivers that returned after 100 s expired a show that had ended 40 s before, with a retention of 90 s.
 - An archiver whose clock was 2 hours ahead deleted shows that were seconds old.
 - A show that started on an origin whose clock was 10 minutes behind was listed before its predecessor, became `interrupted` while it ran, and was trimmed.
+- A PUT that reached S3 12 s late replaced a later retention, and one that was confirmed before the first upload was lost with its channel.
 
 ## Cause
 
@@ -17,7 +18,7 @@ The janitor took etcd's cached settings for the newest, the last uploaded date f
 
 **Settings.** etcd and the store both count the changes of each setting that deletes media. etcd's value replaces the store's only with a higher count.
 Otherwise the one that keeps more applies, which also covers backups and stores from before the counts. Control nodes write that result to etcd for each channel that appears, and before each change.
-A change now always stores the channel, also before its first recording. That object has a checksum.
+A change now always stores the channel, by compare-and-swap, also before its first recording. That object has a checksum.
 
 **Time.** Before its reviews, a pass reads the store's clock from a new object's date, takes the earlier of that and its own, and then has etcd confirm its caches.
 An hour of replay usage closes only if an edge's date agrees.

@@ -50,7 +50,7 @@ func (s RecordingSettings) SelectDemandedRungs(ladder media.Ladder) (rungs media
 		return 0
 	}
 	for _, name := range s.RecordedRungs {
-		rungs |= 1 << ladder.FindNearestRung(name)
+		rungs |= 1 << ladder.FindRungToKeep(name)
 	}
 	return rungs
 }
