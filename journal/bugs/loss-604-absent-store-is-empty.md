@@ -25,6 +25,7 @@ Until a store of an earlier release has one, any of its channels stands for it.
 | Verify every request to a bucket | It would double the requests, and `If-Match` already proves which store has the root. |
 
 The first version failed when another node registered the identity at the same moment. A new cluster's first change of a retention was pending in 1 of 240 starts, and in 0 of 800 once a node took that identity.
+It also recorded nothing in a new store while the control nodes had the previous release, which refuses the table. An archiver now creates the identity anyway, and registers it later.
 
 ## Cost
 

@@ -83,6 +83,7 @@ func (s *SharedStore) EstablishIdentity(ctx context.Context) error {
 	identity, err := s.Registry.ReadIdentity(ctx)
 	if err == nil && identity == "" {
 		if identity, err = s.readOrCreateIdentity(ctx); err == nil {
+			s.expectedIdentity.CompareAndSwap(nil, new(identity)) // The store works even if the registration fails.
 			identity, err = s.Registry.RegisterIdentity(ctx, identity)
 		}
 	}
@@ -135,7 +136,7 @@ func (s *SharedStore) verifyIdentity(ctx context.Context) error {
 	case s.hasLegacyObjects(ctx):
 		return nil
 	case s.Registry != nil:
-		if err = s.EstablishIdentity(ctx); err == nil {
+		if err = s.EstablishIdentity(ctx); s.expectedIdentity.Load() != nil {
 			return s.verifyIdentity(ctx)
 		}
 	}

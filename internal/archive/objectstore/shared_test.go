@@ -117,6 +117,16 @@ func TestIdentityThatIsRegisteredMeanwhileIsExpected(t *testing.T) {
 	require.NoError(t, store.Put(t.Context(), "a/1"))
 }
 
+type refusingRegistry struct{ testRegistry }
+
+func (*refusingRegistry) RegisterIdentity(context.Context, string) (string, error) {
+	return "", errors.New("permission denied")
+}
+
+func TestNewStoreWorksBeforeItsRegistration(t *testing.T) {
+	storetest.CheckStore(t, openShared(t, t.TempDir(), new(refusingRegistry)))
+}
+
 func openTestBucket(t *testing.T, handler http.Handler) objectstore.Store {
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")

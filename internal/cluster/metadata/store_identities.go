@@ -3,6 +3,9 @@ package metadata
 import (
 	"context"
 	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // StoreIdentities has the identity of each store of recordings that the cluster has used, by the hash of its URL.
@@ -49,9 +52,12 @@ func (s StoreIdentities) SelectStore(url string) StoreRegistry {
 	return StoreRegistry{s, hashSecret(strings.TrimRight(url, "/"))}
 }
 
-// ReadIdentity returns "" if the store has no entry.
+// ReadIdentity returns "" if the store has no entry, as with control nodes of the previous release, which refuse the table.
 func (r StoreRegistry) ReadIdentity(ctx context.Context) (string, error) {
 	entry, err := r.table.Get(ctx, r.key)
+	if status.Code(err) == codes.PermissionDenied && strings.Contains(err.Error(), r.table.prefix) {
+		return "", nil
+	}
 	return entry.Value, err
 }
 
