@@ -1,7 +1,6 @@
 package media
 
 import (
-	"regexp"
 	"strconv"
 	"strings"
 )
@@ -24,12 +23,11 @@ func (l Ladder) FindNearestRung(name string) (nearest int) {
 	return nearest
 }
 
-var sizeNamePattern = regexp.MustCompile(`^[0-9]+([pP]|$)`)
-
 // FindRungToKeep is FindNearestRung for a choice that discards the other rungs. A name that the ladder lacks, and that is no size such
 // as 720p, stands for the highest.
 func (l Ladder) FindRungToKeep(name string) int {
-	if l.FindRung(name) < 0 && !sizeNamePattern.MatchString(name) {
+	unit := strings.TrimLeft(name, "0123456789")
+	if isSize := unit != name && (unit == "" || unit[0] == 'p' || unit[0] == 'P'); l.FindRung(name) < 0 && !isSize {
 		return len(l) - 1
 	}
 	return l.FindNearestRung(name)
