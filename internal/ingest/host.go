@@ -55,10 +55,11 @@ type host struct {
 	// identity is that of the connection's next session.
 	identity native.Identity
 
-	mutex      sync.Mutex
-	meter      meter
-	classifier classifier.Classifier
-	intervals  frameIntervals
+	mutex         sync.Mutex
+	meter         meter
+	classifier    classifier.Classifier
+	intervals     frameIntervals
+	fingerprinter fingerprinter
 	// lateSince is when frames began to exceed reconnectDelay, or zero.
 	lateSince time.Time
 	// encodesLive reports that the encoder's lookahead delays the stream, which it does not for a recording.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"vaselka/internal/ingest/classifier"
-	"vaselka/internal/ingest/rtmp"
 	"vaselka/internal/media"
 )
 
@@ -71,14 +70,16 @@ func (h *host) classifyNextRead() {
 	input.outputs = h.classifier.TakeOutputs()
 	for _, output := range input.outputs {
 		h.intervals.recordInput(output.Frames)
+		h.fingerprinter.addOutput(&output)
 	}
 }
 
 // classifyFrames takes the frames of one read. The caller holds the mutex.
 func (h *host) classifyFrames(frames []media.Frame) error {
 	arrivalTime := time.Now()
-	if conn, isRTMP := h.source.(*rtmp.Conn); isRTMP {
-		h.encodesLive = strings.HasPrefix(conn.EncoderName(), "obs-output")
+	if named, hasName := h.source.(interface{ EncoderName() string }); hasName {
+		// OBS is "obs-output module" over RTMP, and "obs-studio" in a transport stream.
+		h.encodesLive = strings.HasPrefix(named.EncoderName(), "obs-")
 	}
 	isKeyframe := func(frame media.Frame) bool { return frame.Track != media.AudioTrack && frame.IsKeyframe }
 	if h.getSendTime != nil && !h.classifier.HasStarted() && slices.ContainsFunc(frames, isKeyframe) {

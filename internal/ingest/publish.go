@@ -148,6 +148,7 @@ func (p *publishedStream) publishResult(ctx context.Context, operation func(now 
 		} else if p.err == nil {
 			newest := &output.Frames[len(output.Frames)-1]
 			p.publisher.SetSourceDelay(media.SourceDelay{Duration: time.Since(newest.CaptureTime), IsMeasured: p.host.isSourceDelayMeasured()})
+			p.publisher.AddSignature(p.host.takeSignature())
 			p.host.intervals.recordOutput()
 			p.err = p.publisher.WriteFrames(output.Frames...)
 		}

@@ -35,6 +35,7 @@ type encoderSession struct {
 	encoderID                  uint64
 	// nextEntry follows the last entry that this broadcast has received.
 	nextEntry uint64
+	history   fingerprintHistory
 }
 
 type encoderInput struct {
@@ -103,9 +104,11 @@ func (b *broadcast) attachEncoder(conn *native.EncoderConn) error {
 
 // startSession replaces the current session. It returns a *native.Refusal if hello has an invalid format.
 func (b *broadcast) startSession(hello *native.Hello, now time.Time) error {
+	correction := b.packager.FindDelayCorrection(hello.EncoderID)
 	if err := b.packager.StartSession(hello.SessionID, hello.Format, now); err != nil {
 		return native.NewRefusal(native.ReasonInvalidInput, "%v", err)
 	}
+	b.packager.SetDelayCorrection(correction)
 	b.appendRecords(now) // The last parts of the previous session name its host.
 	b.refuseEncoder(errReplaced)
 	b.session = encoderSession{activityTime: now}
@@ -217,6 +220,7 @@ func (b *broadcast) addBatch(batch *native.Batch, now time.Time) error {
 		size += len(batch.Frames[index].Data)
 	}
 	b.packager.SetSourceDelay(batch.SourceDelay, b.session.conn.Hello.HasDates)
+	b.session.history.addSignature(batch.Signature, now.Add(-batch.Age))
 	b.packager.RecordBatch(batch.Frames, batch.Age, now)
 	if len(batch.Frames) > 0 {
 		b.health.recordFrames(size, now.Add(-min(batch.Age, native.MaxHoldDuration)))

@@ -89,6 +89,7 @@ func (b *broadcast) handleStandbyInput(input *encoderInput) {
 		b.refuseStandby(native.NewRefusal(native.ReasonInvalidInput, "a standby sent frames before its acceptance"))
 	default:
 		b.standby.recordOffer(*input.Offer, input.arrivalTime)
+		b.alignStandby()
 		b.health.setStandby(b.standby)
 		if entry, isDue := b.standby.selectSwitchEntry(b.describeActiveStream(input.arrivalTime)); isDue && !b.isSuspended {
 			b.switchToStandby(entry)
@@ -96,11 +97,22 @@ func (b *broadcast) handleStandbyInput(input *encoderInput) {
 	}
 }
 
+func (b *broadcast) alignStandby() {
+	standby, correction := &b.standby, time.Duration(0)
+	if !b.session.history.newest.SourceDelay.IsMeasured {
+		correction = b.packager.FindDelayCorrection(b.session.encoderID)
+	}
+	encoderID, transitDelay := standby.conn.Hello.EncoderID, min(standby.roundTrip, maxCaptureMargin)/2
+	standby.lag = measureLag(&b.session.history, &standby.history, correction, transitDelay, b.packager.FindStandbyLag(encoderID))
+	b.packager.SetStandbyLag(encoderID, standby.lag)
+}
+
 func (b *broadcast) describeActiveStream(now time.Time) activeStream {
 	active := activeStream{progressTime: b.progressTime, publishedTime: b.packager.GetPublishedTime()}
 	if b.session.conn == nil {
 		active.hasLeft = b.hostSession.EndCause != "" || b.session.isFinishing && !b.session.changesFormat
 		active.isExpected = b.session.attempt == 0
+		active.isDistant = b.awaitsDistantEncoder(now)
 	}
 	if b.packager.IsLossMarked() {
 		return active
@@ -133,6 +145,8 @@ func (b *broadcast) switchToStandby(entry uint64) {
 		date = date.Add(standby.offer.ConnectionAge - hello.ConnectionAge)
 	}
 	b.session.nextEntry = entry
+	b.packager.SetStandbyLag(0, 0)
+	b.packager.SetDelayCorrection(standby.selectDelayCorrection())
 	b.packager.RecordAcceptance(date, standby.roundTrip, now)
 	b.acceptEncoder(standby.conn, false)
 }

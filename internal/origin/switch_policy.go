@@ -34,6 +34,8 @@ type activeStream struct {
 	publishedTime time.Time
 	// hasLeft reports that it is known to send no more, and isExpected that it has not reached this writer yet.
 	hasLeft, isExpected bool
+	// isDistant reports that it is expected from another region, and may still be on its way.
+	isDistant bool
 }
 
 // standbyStream describes the encoder that stands by.
@@ -44,6 +46,9 @@ type standbyStream struct {
 	// resumptionTime is the arrival of the last offer that followed maxOfferInterval.
 	resumptionTime time.Time
 	roundTrip      time.Duration
+	history        fingerprintHistory
+	// lag is the result of measureLag.
+	lag time.Duration
 }
 
 func (s *standbyStream) recordOffer(offer native.Offer, now time.Time) {
@@ -53,6 +58,7 @@ func (s *standbyStream) recordOffer(offer native.Offer, now time.Time) {
 		s.resumptionTime = now
 	}
 	s.offer, s.offerTime = offer, now
+	s.history.addSignature(offer.Signature, now)
 }
 
 // selectSwitchEntry returns the entry from which the standby must take over, at the time of its newest offer. There is none until
@@ -62,6 +68,8 @@ func (s *standbyStream) selectSwitchEntry(active activeStream) (entry uint64, is
 	switch {
 	case active.hasLeft:
 		delay = 0
+	case active.isDistant:
+		return 0, false
 	case active.isExpected:
 		delay = takeoverSwitchDelay
 	case s.offer.IsSteady:
@@ -70,7 +78,7 @@ func (s *standbyStream) selectSwitchEntry(active activeStream) (entry uint64, is
 	if s.offerTime.Sub(active.progressTime) < delay || s.offerTime.Sub(s.resumptionTime) < min(delay, stallRecoveryDelay) {
 		return 0, false
 	}
-	earliestTime := active.publishedTime.Add(min(max(s.roundTrip, minCaptureMargin), maxCaptureMargin))
+	earliestTime := active.publishedTime.Add(min(max(s.roundTrip, minCaptureMargin), maxCaptureMargin) + max(s.lag, s.selectDelayCorrection()))
 	for _, keyframe := range s.offer.Keyframes {
 		if !s.offerTime.Add(-keyframe.Age).Before(earliestTime) {
 			return keyframe.Entry, true

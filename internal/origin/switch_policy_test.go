@@ -34,6 +34,7 @@ func TestSwitchDelayDependsOnBothStreams(t *testing.T) {
 	assert.Equal(t, 700*millisecond, measureSwitchDelay(activeStream{}, true, 2*time.Second, 0), "round trip above maxCaptureMargin")
 	assert.Equal(t, 1400*millisecond, measureSwitchDelay(activeStream{}, false, 0, 0), "unsteady standby")
 	assert.Equal(t, 600*millisecond, measureSwitchDelay(activeStream{isExpected: true}, true, 0, 0), "new writer")
+	assert.Equal(t, time.Minute, measureSwitchDelay(activeStream{isExpected: true, isDistant: true}, true, 0, 0), "encoder is on its way from another region")
 	assert.Zero(t, measureSwitchDelay(activeStream{hasLeft: true}, false, 0, 0), "encoder has left")
 	assert.Equal(t, 3200*millisecond, measureSwitchDelay(activeStream{}, true, 0, 3*time.Second), "writer was paused for 3 s")
 }

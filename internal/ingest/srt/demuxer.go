@@ -31,6 +31,8 @@ const (
 	minSplitSize = 32 << 10
 	// maxAudioWait is how long the first video waits for audio that the program declares. ffmpeg holds audio for 0.7 s.
 	maxAudioWait = media.Timescale
+	// serviceTablePID carries the service description table of DVB.
+	serviceTablePID = 0x11
 )
 
 var errNoTablePacket = errors.New("no packet of a table is waiting")
@@ -53,6 +55,7 @@ type Demuxer struct {
 	streams map[uint16]*stream
 	tables  map[uint16]table
 
+	encoderName               string
 	format                    media.Format
 	declaresAudio, hasStarted bool
 	frames                    []media.Frame
@@ -121,6 +124,9 @@ func NewDemuxer(source PayloadReader) *Demuxer {
 // Format returns the video tracks that were declared, and the audio that has arrived. Parameter sets are in band.
 func (d *Demuxer) Format() media.Format { return d.format }
 
+// EncoderName returns the service provider that the stream has declared, which is where OBS names itself.
+func (d *Demuxer) EncoderName() string { return d.encoderName }
+
 // ReadFrames returns the frames of the next PES packet, or io.EOF. A video frame without Data reports a loss.
 func (d *Demuxer) ReadFrames() ([]media.Frame, error) {
 	for d.frames = nil; len(d.frames) == 0 || d.isWaitingForAudio(); {
@@ -151,6 +157,9 @@ func (d *Demuxer) handlePacket(packet *astits.Packet, raw []byte) (err error) {
 	if header.HasPayload && (header.PID == astits.PIDPAT || d.programMapPIDs[header.PID]) {
 		return d.handleTablePacket(header, raw)
 	} else if !header.HasPayload || current == nil {
+		if header.PID == serviceTablePID && d.encoderName == "" {
+			d.encoderName = readServiceProvider(raw)
+		}
 		return nil
 	}
 	// The discontinuity indicator says that another stream follows, as after the restart of an encoder behind a relay.
@@ -175,6 +184,22 @@ func (d *Demuxer) handlePacket(packet *astits.Packet, raw []byte) (err error) {
 		current.unit = append(current.unit, packet.Payload...)
 	}
 	return err
+}
+
+// readServiceProvider has its own parser, because astits completes this table only at the next one or at the end of its input.
+func readServiceProvider(packet []byte) string {
+	data, err := astits.NewDemuxer(context.Background(), bytes.NewReader(packet), astits.DemuxerOptPacketSize(astits.MpegTsPacketSize)).NextData()
+	if err != nil || data.SDT == nil {
+		return ""
+	}
+	for _, service := range data.SDT.Services {
+		for _, descriptor := range service.Descriptors {
+			if descriptor.Service != nil {
+				return string(descriptor.Service.Provider)
+			}
+		}
+	}
+	return ""
 }
 
 func (d *Demuxer) handleTablePacket(header *astits.PacketHeader, raw []byte) error {

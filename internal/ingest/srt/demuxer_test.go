@@ -2,6 +2,7 @@ package srt
 
 import (
 	"bytes"
+	"encoding/hex"
 	"io"
 	"slices"
 	"testing"
@@ -258,4 +259,14 @@ func FuzzDemuxer(f *testing.F) {
 			require.Equal(t, frame.FollowsLoss, len(frame.Data) == 0)
 		}
 	})
+}
+
+func TestServiceProviderNamesTheEncoder(t *testing.T) {
+	// ffmpeg's multiplexer, which OBS uses, writes this table for `-metadata service_provider=obs-studio`.
+	packet, err := hex.DecodeString("474011100042f0290001c10000ff01ff0001fc80184816010a6f62732d73747564696f095365727669636530313814d84c")
+	require.NoError(t, err)
+	demuxer := NewDemuxer(&payloadList{append(packet, bytes.Repeat([]byte{0xff}, astits.MpegTsPacketSize-len(packet))...)})
+	_, err = demuxer.ReadFrames()
+	require.ErrorIs(t, err, io.EOF)
+	require.Equal(t, "obs-studio", demuxer.EncoderName())
 }

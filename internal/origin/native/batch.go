@@ -20,6 +20,8 @@ type Batch struct {
 	// SourceDelay is the time from capture to the start of Age, or zero if the encoder does not know it. It is sent
 	// after the frames, where an origin that lacks the field ignores it.
 	SourceDelay media.SourceDelay
+	// Signature is sent last, unless it is empty.
+	Signature Signature
 }
 
 // Mark is a cue that starts at the frame with the given decode time.
@@ -55,8 +57,11 @@ func (b *Batch) marshal() [][]byte {
 	start := len(encoder.Buffer)
 	encoder.Int(b.SourceDelay.Duration.Microseconds())
 	encoder.Bool(b.SourceDelay.IsMeasured)
-	// The indexes of the frames that follow a loss come last, where an origin that lacks the field ignores them.
+	// The indexes of the frames that follow a loss come next, where an origin that lacks the field ignores them.
 	codec.EncodeList(&encoder, lossIndexes, (*codec.Encoder).Count)
+	if !b.Signature.IsEmpty() {
+		encoder.Buffer = codec.Marshal(encoder.Buffer, b.Signature.visitFields)
+	}
 	return append(slices, encoder.Buffer[start:])
 }
 
@@ -107,6 +112,9 @@ func unmarshalBatch(body []byte, format *media.Format) (Batch, error) {
 	if decoder.HasMore() && len(batch.Frames) > 0 {
 		for range decoder.Length() {
 			batch.Frames[decoder.Count(len(batch.Frames)-1)].FollowsLoss = true
+		}
+		if decoder.HasMore() {
+			decoder.Message(batch.Signature.visitFields)
 		}
 	}
 	if err := decoder.Err(); err != nil {

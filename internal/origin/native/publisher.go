@@ -104,6 +104,7 @@ type Publisher struct {
 	standby     standbyState
 	statistics  PublisherStatistics
 	sourceDelay media.SourceDelay
+	signature   pendingSignature
 }
 
 // NewPublisher starts a session. It does not wait for a connection; see WaitUntilAccepted.
@@ -185,7 +186,9 @@ func (p *Publisher) writeBatch(batch Batch) error {
 		return cmp.Or(p.Err(), ErrClosed)
 	}
 	now := time.Now()
-	batch.SourceDelay = p.sourceDelay
+	if batch.SourceDelay = p.sourceDelay; len(batch.Frames) > 0 {
+		batch.Signature = p.signature.take(now)
+	}
 	p.backlog.add(batch, now)
 	p.standby.recordBatch(&batch, now)
 	switch {

@@ -44,6 +44,7 @@ type Offer struct {
 	IsSteady bool
 	// ConnectionAge is as in a Hello, whose Date has advanced by as much.
 	ConnectionAge time.Duration
+	Signature     Signature
 }
 
 // OfferedKeyframe is a keyframe at which a standby can start.
@@ -62,6 +63,7 @@ func (o *Offer) visitFields(f *codec.Fields) {
 	f.Duration(2, &o.VideoAge, time.Microsecond)
 	f.Bool(3, &o.IsSteady)
 	f.Duration(4, &o.ConnectionAge, time.Microsecond)
+	f.Message(5, o.Signature.visitFields)
 }
 
 func unmarshalOffer(body []byte) (Input, error) {
@@ -92,6 +94,8 @@ type standbyState struct {
 	timer *time.Timer
 	// videoTime is when the newest video frame was written, and stallEndTime when the last stall ended.
 	videoTime, stallEndTime time.Time
+	// signature is that of the next offer.
+	signature pendingSignature
 }
 
 func isVideo(frame media.Frame) bool { return frame.Track != media.AudioTrack }
@@ -183,6 +187,11 @@ func (p *Publisher) attachStandby(conn *wire.Conn, broadcastID media.TimelineID)
 	// The encoder's parts have been superseded, which is no reason to refuse it after a switch.
 	p.identity.ContinuesBroadcast, p.identity.BroadcastID, p.identity.CommittedSequence = true, broadcastID, 0
 	p.standby.conn, p.statistics.IsStandby, p.isFinishSent = conn, true, false
+	for index := range p.backlog.batches {
+		if queued := &p.backlog.batches[index]; len(queued.Frames) > 0 {
+			p.standby.signature.add(queued.Signature, queued.writeTime)
+		}
+	}
 	p.standby.timer = time.AfterFunc(OfferInterval, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -196,7 +205,7 @@ func (p *Publisher) detachStandby() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.standby.timer.Stop()
-	p.standby.conn = nil
+	p.standby.conn, p.standby.signature = nil, pendingSignature{}
 }
 
 // endStandby removes the frames before the keyframe that the writer has selected. The caller holds the mutex.
@@ -212,6 +221,9 @@ func (p *Publisher) holdForSwitch(batch *Batch, now time.Time) {
 	p.backlog.removeWhile(func(queued *queuedBatch) bool {
 		return now.Sub(queued.writeTime) > standbyBacklogAge || p.backlog.size > MaxBacklogSize/2
 	})
+	if len(batch.Frames) > 0 {
+		p.standby.signature.add(batch.Signature, now)
+	}
 	if slices.ContainsFunc(batch.Frames, isLeadingKeyframe) {
 		p.sendOffer()
 	}
@@ -225,7 +237,7 @@ func (p *Publisher) sendOffer() {
 		p.isFinishSent = true
 		_ = s.conn.Send(typeFinish, p.finishBody)
 	default:
-		offer := Offer{Keyframes: p.backlog.listKeyframes(now), VideoAge: min(now.Sub(s.videoTime), time.Hour)}
+		offer := Offer{Keyframes: p.backlog.listKeyframes(now), VideoAge: min(now.Sub(s.videoTime), time.Hour), Signature: s.signature.take(now)}
 		offer.IsSteady = offer.VideoAge < minStallDuration && now.Sub(s.stallEndTime) >= steadyDuration
 		if !p.config.OpenTime.IsZero() {
 			offer.ConnectionAge = now.Sub(p.config.OpenTime)

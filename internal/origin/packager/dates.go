@@ -20,6 +20,8 @@ type frameDates struct {
 	hasDates      bool
 	clock         media.CaptureClock
 	declaredDelay media.SourceDelay
+	// delayCorrection aligns an ingest node's estimated dates with those of the encoder that the session has replaced.
+	delayCorrection time.Duration
 	// sourceDelay is that of the newest video frame, with its time in the host's queue.
 	sourceDelay media.SourceDelay
 	// dateOffset is how far the clock of the dates is ahead of this node's.
@@ -81,6 +83,8 @@ func (s *session) dateFrame(frame *media.Frame, writeTime, now time.Time) {
 func (s *session) dateFrameOnSessionClock(frame *media.Frame, writeTime, now time.Time) {
 	if s.hasDates {
 		s.sourceDelay, s.dateOffset = s.declaredDelay, s.removeTransitDelay(frame.CaptureTime.Add(s.declaredDelay.Duration).Sub(writeTime), now)
+		s.sourceDelay.Duration += s.getAppliedCorrection()
+		frame.CaptureTime = frame.CaptureTime.Add(-s.getAppliedCorrection())
 		return
 	}
 	if rung := &s.rungs[frame.Track]; frame.DecodeTime < rung.endTime-int64(partTarget) {

@@ -84,6 +84,7 @@ type Packager struct {
 	session *session
 	segment segment
 	captureOrder
+	standbyLag standbyLag
 	// broadcastOffsets describes the clock of the newest earlier session that had a part.
 	broadcastOffsets offsetRange
 	recordedClock    recordedClock

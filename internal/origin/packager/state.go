@@ -35,6 +35,8 @@ type resumeState struct {
 	shift                                                time.Duration
 	recordedClock                                        recordedClock
 	restatementMask                                      uint64
+	delayCorrection                                      time.Duration
+	standbyLag                                           standbyLag
 }
 
 type rungState struct {
@@ -68,6 +70,9 @@ func (s *resumeState) visitFields(f *codec.Fields) {
 	f.Duration(22, &s.shift, time.Millisecond)
 	f.Message(23, s.recordedClock.visitFields)
 	codec.Uint(f, 24, &s.restatementMask)
+	f.Duration(25, &s.delayCorrection, time.Millisecond)
+	codec.Uint(f, 26, &s.standbyLag.encoderID)
+	f.Duration(27, &s.standbyLag.duration, time.Millisecond)
 }
 
 func (r *rendition) visitFields(f *codec.Fields) {
@@ -101,6 +106,7 @@ func (p *Packager) encodeState(recordDate time.Time) []byte {
 		nextMarkEntry: max(s.nextMarkEntry, s.nextEntry), nextAudioEntry: s.audio.nextEntryNumber(s.nextEntry),
 		gapCount: p.gapCount, recentCues: p.recentCues, clock: s.clock, source: p.source, shift: s.shift,
 		recordedClock: p.describeClock(), restatementMask: p.restatements.buildMask(recordDate),
+		delayCorrection: s.delayCorrection, standbyLag: p.standbyLag,
 	}
 	state.segment.startTime -= s.cutTime
 	for index := range s.rungs {
@@ -161,6 +167,7 @@ func (p *Packager) decodeState(encoded []byte) error {
 	p.session, p.segment, p.gapCount, p.recentCues = s, state.segment, state.gapCount, state.recentCues
 	p.segment.startTime += s.cutTime
 	p.source, p.recordedClock = state.source, state.recordedClock
+	s.delayCorrection, p.standbyLag = state.delayCorrection, state.standbyLag
 	p.restatements.addMask(state.restatementMask, p.last.CaptureDate)
 	return s.buildInitSections(s.format.Video)
 }

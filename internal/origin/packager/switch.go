@@ -2,6 +2,13 @@ package packager
 
 import "time"
 
+// standbyLag is how much later the encoder that stands by dates a frame than the broadcast does. Records carry it, because a writer
+// can fail together with the encoder on the air, and its successor then has nothing to measure it from.
+type standbyLag struct {
+	encoderID uint64
+	duration  time.Duration
+}
+
 // GetPublishedTime returns the capture time, on this node's clock, that the first frame of another encoder must not precede. It
 // includes the frames that StartSession would flush.
 func (p *Packager) GetPublishedTime() time.Time {
@@ -9,4 +16,48 @@ func (p *Packager) GetPublishedTime() time.Time {
 		return selectLaterTime(p.publishedTime, p.session.captureTime)
 	}
 	return p.publishedTime
+}
+
+// SetStandbyLag sets the standbyLag of the next records.
+func (p *Packager) SetStandbyLag(encoderID uint64, lag time.Duration) {
+	p.standbyLag = standbyLag{encoderID, lag}
+}
+
+// FindStandbyLag returns the newest lag that this or an earlier writer has set for encoderID, or 0.
+func (p *Packager) FindStandbyLag(encoderID uint64) time.Duration {
+	lag := p.standbyLag
+	if lag.duration == 0 {
+		if lost := p.loadLostState(); lost != nil {
+			lag = lost.standbyLag
+		}
+	}
+	if lag.encoderID != encoderID {
+		return 0
+	}
+	return lag.duration
+}
+
+// SetDelayCorrection adds correction to the estimated source delay of the current session, before its first frame.
+func (p *Packager) SetDelayCorrection(correction time.Duration) {
+	p.session.delayCorrection = correction
+}
+
+// FindDelayCorrection returns the correction of the newest session, also of a lost timeline, if that was encoderID's. It is 0 otherwise.
+func (p *Packager) FindDelayCorrection(encoderID uint64) time.Duration {
+	newest := p.session
+	if lost := p.loadLostState(); lost != nil && (newest == nil || newest.encoderID != encoderID) {
+		newest = lost.session
+	}
+	if newest == nil || newest.encoderID != encoderID {
+		return 0
+	}
+	return newest.delayCorrection
+}
+
+// getAppliedCorrection returns by how much the dates of the current batch precede those that its ingest node has given it.
+func (d *frameDates) getAppliedCorrection() time.Duration {
+	if d.declaredDelay.IsMeasured {
+		return 0
+	}
+	return d.delayCorrection
 }

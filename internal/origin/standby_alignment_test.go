@@ -1,0 +1,100 @@
+package origin_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/metadata/metadatatest"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/media"
+	"vaselka/internal/origin/native"
+	"vaselka/internal/transport/memnet"
+	"vaselka/internal/transport/wait"
+)
+
+// startClocklessHost publishes as an ingest node does that gets each frame latency after its capture, and takes that for estimatedDelay.
+func (c *channel) startClocklessHost(isBackup bool, showStartTime time.Time, latency, estimatedDelay time.Duration) *liveHost {
+	h := &liveHost{host: &host{t: c.t, session: encoder.NewSession(c.name, rand.Uint64()|1, showStartTime)}}
+	config := native.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.Format(), SessionID: h.session.ID, IsBackup: isBackup, HasDates: true}
+	config.Format.Video, config.PeerDialer = config.Format.Video[:1], memnet.NewDialer(c.cluster.etcd.TLSConfig)
+	config.ListOrigins = c.cluster.listOrigins
+	time.Sleep(time.Until(showStartTime.Add(latency))) // An ingest node starts a session with its first frame.
+	var err error
+	h.Publisher, err = native.NewPublisher(config)
+	require.NoError(c.t, err)
+	c.t.Cleanup(h.Abort)
+	delay := media.SourceDelay{Duration: estimatedDelay}
+	h.SetSourceDelay(delay)
+	metadatatest.RunInBackground(c.t, func(ctx context.Context) {
+		for ; wait.Sleep(ctx, time.Until(h.session.CaptureTime(h.nextIndex).Add(latency))); h.nextIndex++ {
+			frame := h.session.BuildFrame(0, h.nextIndex)
+			frame.CaptureTime = time.Now().Add(-estimatedDelay)
+			h.AddSignature(native.Signature{SourceDelay: delay, Fingerprints: []native.Fingerprint{{Hash: uint32(h.nextIndex), Age: estimatedDelay}}})
+			if h.WriteFrames(frame) != nil {
+				return
+			}
+		}
+	})
+	return h
+}
+
+// requireAlignedSwitch requires that the show's frames only advance, and that the dates of its segments stay within 50 ms of one offset from their capture.
+func (c *channel) requireAlignedSwitch(showStartTime time.Time) {
+	c.t.Helper()
+	frames := c.listFrames()
+	require.NotEqual(c.t, frames[0].SessionID, frames[len(frames)-1].SessionID)
+	for index, frame := range frames[1:] {
+		require.Greater(c.t, frame.Index, frames[index].Index)
+	}
+	var phases []time.Duration
+	for _, record := range c.listRecords() {
+		if record.Kind == media.KindPart && record.Part == 0 { // Keyframes are captured at whole seconds.
+			phases = append(phases, record.CaptureDate.Sub(showStartTime.Add(-500*time.Millisecond))%time.Second)
+			require.InDelta(c.t, phases[0], phases[len(phases)-1], float64(50*time.Millisecond), "record %v", record.Position)
+		}
+	}
+}
+
+func TestSwitchRepeatsNoFrameAndKeepsTheDates(t *testing.T) {
+	const millisecond = time.Millisecond
+	for name, test := range map[string]struct{ primaryLatency, primaryEstimate, backupLatency, backupEstimate time.Duration }{
+		"only the primary's lookahead is known": {1100 * millisecond, 1100 * millisecond, 1100 * millisecond, 300 * millisecond},
+		"only the backup's lookahead is known":  {700 * millisecond, 300 * millisecond, 700 * millisecond, 700 * millisecond},
+		"slower backup":                         {300 * millisecond, 300 * millisecond, 2700 * millisecond, 300 * millisecond},
+	} {
+		for _, stopsWriter := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, stopsWriter=%v", name, stopsWriter), func(t *testing.T) {
+				t.Parallel()
+				memnet.RunTest(t, func(t *testing.T) {
+					channel, startTime := startCluster(t).createChannel(t), time.Now()
+					primary := channel.startClocklessHost(false, startTime, test.primaryLatency, test.primaryEstimate)
+					backup := channel.startClocklessHost(true, startTime, test.backupLatency, test.backupEstimate)
+					time.Sleep(time.Until(startTime.Add(5600*millisecond + test.primaryLatency)))
+					if primary.Abort(); stopsWriter {
+						channel.cluster.findNode(channel.readState().WriterName()).stop()
+					}
+					backup.waitUntilOnAir()
+					time.Sleep(2 * time.Second)
+					if !stopsWriter { // The successor continues the correction.
+						channel.cluster.findNode(channel.readState().WriterName()).stop()
+					}
+					time.Sleep(4 * time.Second)
+					channel.requireAlignedSwitch(startTime)
+				})
+			})
+		}
+	}
+}
+
+func (c *cluster) listOrigins() (origins []topology.Node) {
+	for _, n := range c.nodes {
+		origins = append(origins, n.Node)
+	}
+	return origins
+}

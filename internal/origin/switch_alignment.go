@@ -1,0 +1,109 @@
+package origin
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/origin/native"
+)
+
+// Dates without an encoder's clock are estimates, so two streams can date one frame differently. The writer measures that difference,
+// the standby's lag, from their content. This file has no I/O and no clock. See journal/backup-streams.md.
+
+const (
+	// maxStandbyLag is the largest difference between the dates of one frame that is taken for latency, and not for a repetition in the show.
+	maxStandbyLag = 5 * time.Second
+	// A fingerprintHistory covers historyDuration, in at most maxHistoryLength fingerprints.
+	historyDuration  = maxStandbyLag + 3*time.Second
+	maxHistoryLength = 4 * native.MaxFingerprintCount
+	// minMatchCount equal frames prove a lag.
+	minMatchCount = 3
+)
+
+type datedFingerprint struct {
+	hash uint32
+	// captureTime is on this node's clock.
+	captureTime time.Time
+}
+
+// fingerprintHistory holds the recent signatures of one encoder.
+type fingerprintHistory struct {
+	// newest has no fingerprints.
+	newest       native.Signature
+	fingerprints []datedFingerprint
+}
+
+// addSignature takes the time from which the fingerprints' ages count.
+func (h *fingerprintHistory) addSignature(signature native.Signature, referenceTime time.Time) {
+	if signature.IsEmpty() {
+		return
+	}
+	h.newest = native.Signature{SourceDelay: signature.SourceDelay, Lookahead: signature.Lookahead}
+	for _, fingerprint := range signature.Fingerprints {
+		h.fingerprints = append(h.fingerprints, datedFingerprint{fingerprint.Hash, referenceTime.Add(-fingerprint.Age)})
+	}
+	for len(h.fingerprints) > maxHistoryLength || h.measureSpan() > historyDuration {
+		h.fingerprints = h.fingerprints[1:]
+	}
+}
+
+func (h *fingerprintHistory) measureSpan() time.Duration {
+	if len(h.fingerprints) == 0 {
+		return 0
+	}
+	return h.getEndTime().Sub(h.fingerprints[0].captureTime)
+}
+
+func (h *fingerprintHistory) getEndTime() time.Time {
+	return h.fingerprints[len(h.fingerprints)-1].captureTime
+}
+
+// indexUniqueFrames returns capture times by hash. It omits the frames that recur, as those of a still or of silence do.
+func (h *fingerprintHistory) indexUniqueFrames() map[uint32]time.Time {
+	counts, captureTimes := map[uint32]int{}, map[uint32]time.Time{}
+	for _, fingerprint := range h.fingerprints {
+		if counts[fingerprint.hash]++; counts[fingerprint.hash] == 1 {
+			captureTimes[fingerprint.hash] = fingerprint.captureTime
+		} else {
+			delete(captureTimes, fingerprint.hash)
+		}
+	}
+	return captureTimes
+}
+
+// measureLag returns how much later standby dates a frame than the broadcast does. The broadcast's dates precede those of active by
+// activeCorrection, and the standby's signatures have been on their way for transitDelay. previousLag stays without new evidence.
+func measureLag(active, standby *fingerprintHistory, activeCorrection, transitDelay, previousLag time.Duration) time.Duration {
+	activeTimes, standbyTimes := active.indexUniqueFrames(), standby.indexUniqueFrames()
+	var lags []time.Duration
+	for hash, standbyTime := range standbyTimes {
+		if activeTime, isShared := activeTimes[hash]; isShared && standbyTime.Sub(activeTime).Abs() <= maxStandbyLag {
+			lags = append(lags, standbyTime.Sub(activeTime))
+		}
+	}
+	if len(lags) >= minMatchCount {
+		slices.Sort(lags)
+		return (lags[len(lags)/2] - transitDelay + activeCorrection).Round(time.Millisecond)
+	}
+	isDifferent := min(len(activeTimes), len(standbyTimes)) >= minMatchCount && min(active.measureSpan(), standby.measureSpan()) > maxStandbyLag+time.Second &&
+		active.getEndTime().Sub(standby.getEndTime()).Abs() < time.Second
+	switch {
+	case previousLag != 0 && !isDifferent:
+		return previousLag
+	case active.newest.Lookahead > 0 && active.newest.Lookahead == standby.newest.Lookahead:
+		// Encoders with the same settings have the same delay, whichever of them is known to encode live or has a clock.
+		return active.newest.SourceDelay.Duration + activeCorrection - standby.newest.SourceDelay.Duration
+	}
+	return 0
+}
+
+// selectDelayCorrection returns what is added to the standby's source delay, so that it continues the broadcast's dates. A measured
+// delay stays, and an estimate does not fall below that of an encoder without a lookahead.
+func (s *standbyStream) selectDelayCorrection() time.Duration {
+	delay := s.history.newest.SourceDelay
+	if delay.IsMeasured {
+		return 0
+	}
+	return max(s.lag, min(media.AssumedSourceDelay-delay.Duration, 0))
+}

@@ -1,0 +1,34 @@
+# MEDIA-602: a switch to the backup repeated frames, and a move switched without a reason (C1, K17, L11)
+
+**Found by** independent tests of hosts and of regions. K17 was a known issue.
+
+**Symptom.** One encoder sent over RTMP as OBS, and over SRT. At the switch, 8.00 s followed 8.53 s, and all later dates were 800 ms too recent. A backup with more latency
+repeated that much. A move to the backup's region, 300 ms away, put the backup on the air.
+
+**Cause.** The writer ordered two streams by their dates alone. Without a clock those are estimates, and only RTMP's included OBS's lookahead. A new writer
+waited 600 ms for the previous writer's encoder, wherever that was.
+
+**Fix.**
+
+- The ingest node hashes each picture's first slice and each audio frame before transcoding, and sends a quarter of the hashes, selected by value, with its batches or offers.
+  The median difference of the dates of hashes that occur once in both streams is the standby's lag. A still or silence proves nothing, so the last lag stays.
+- Without shared frames, streams that declare the same x264 lookahead are taken to have the same delay.
+- A switch waits for a keyframe that is newer after the lag, and adds the lag to the session's source delay. A measured delay stays, and an estimate stays at 300 ms or more, so no date is in the future.
+- Records carry the lag and the correction, because the writer can fail together with the primary.
+- OBS is recognized over SRT by its service provider, `obs-studio`.
+- No standby takes over while the loss timer waits for an encoder from another region.
+
+**Rejected.**
+
+- Adding every x264 lookahead to the dates, or the difference of two: a recording declares one too, and a looped recording is a common backup.
+- Waiting 3 s at each switch, which is the largest plausible source delay: every switch would list gaps.
+- Hashing only keyframes: OBS's are 8 s apart by default.
+
+**Cost.** About 20 hashes a second on each ingest node's connection. A backup that plays the primary's content up to 5 s later takes over that much later, with gaps meanwhile.
+If a distant primary fails during a takeover of the writer, the switch takes up to 3.4 s instead of 0.6 s.
+
+**Open.** Two encoders with different settings, no clock and no equal audio frame. Aligning them needs decoded media, and a stream that passes through is never decoded.
+The sizes of coded frames are the only signal without that, and follow rate control as much as content.
+
+**Tests.** `TestSwitchRepeatsNoFrameAndKeepsTheDates`, `TestLagIsMeasuredFromFramesThatOccurOnce`, `TestFingerprintsIgnoreTheContainer`, `TestServiceProviderNamesTheEncoder`,
+`TestSwitchDelayDependsOnBothStreams`.
