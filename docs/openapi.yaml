@@ -664,6 +664,7 @@ components:
         player_report_count: { type: integer, description: Recent CMCD reports }
         player_stall_count: { type: integer, description: Those of them that reported a stall }
         stall_source_mask: { type: integer, description: One bit for the hash of each client address with a stall }
+        missed_source_mask: { type: integer, description: The same for the addresses with a viewer who is late or has had no picture }
         timed_viewer_count: { type: number, description: Mean number of viewers that report their viewing time here }
         on_time_viewer_count: { type: number, description: Those of them with a picture within 3 s of its capture }
         unstarted_viewer_count: { type: number }

@@ -181,3 +181,46 @@ func TestRouterPrefersTheEdgesThatHavePlaybackKeys(t *testing.T) {
 		})
 	}
 }
+
+func TestPrivateReachesACutOffEdgeAlthoughControlNodesHaveNoKeys(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithKeys(t, func(nodeName string) bool { return strings.HasPrefix(nodeName, "edge-") })
+	edge := cluster.FindNode("edge-2")
+	disconnect := proxyEtcd(t, cluster, edge)
+	harness.StartHost(t, cluster, "shop")
+	harness.RunChannelCommand(t, cluster, "set", "shop", "--public")
+	paths := listResourcePaths(t, edge.URL)
+	disconnect()
+	_, err := cluster.Admin.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsPublic: new(false)})
+	require.NoError(t, err)
+	for _, path := range paths {
+		assertStatus(t, edge.URL+path, http.StatusForbidden, http.StatusServiceUnavailable)
+	}
+	harness.WaitForAnswer(t, edge.URL+signAsBackend(t, readChannelID(t, cluster))+paths[1], http.StatusOK, "")
+}
+
+func TestKnownIssueTokenWithoutAChannelIDPlaysALaterChannel(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithKeys(t, func(string) bool { return true })
+	harness.RunChannelCommand(t, cluster, "create", "shop")
+	signed, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"sub": "shop", "exp": time.Now().Add(time.Hour).Unix()}).SignedString([]byte(playbackKey))
+	require.NoError(t, err)
+	harness.RunChannelCommand(t, cluster, "delete", "shop")
+	harness.StartHost(t, cluster, "shop")
+	edgeURL, path := cluster.FindNode("edge-1").URL, "/live/shop/240p.m3u8"
+	harness.WaitForAnswer(t, edgeURL+signAsBackend(t, readChannelID(t, cluster))+path, http.StatusOK, "")
+	statusCode, _ := harness.FetchURL(t, edgeURL+"/t/"+signed+path)
+	harness.ExpectKnownIssue(t, "SECURITY-601", harness.DescribeViolation(statusCode == http.StatusOK, "the deleted channel's token plays its successor"))
+}
+
+func TestKnownIssueIdleEdgeLacksTheFinalPlaylistOfADeletedChannel(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithKeys(t, func(string) bool { return false })
+	harness.StartHost(t, cluster, "shop")
+	const path = "/live/shop/240p.m3u8"
+	harness.WaitForAnswer(t, cluster.FindNode("edge-1").URL+path, http.StatusOK, "")
+	harness.RunChannelCommand(t, cluster, "delete", "shop")
+	time.Sleep(4 * time.Second)
+	statusCode, _ := harness.FetchURL(t, cluster.FindNode("edge-2").URL+path)
+	harness.ExpectKnownIssue(t, "STATE-607", harness.DescribeViolation(statusCode == http.StatusNotFound, "an edge without a viewer answers 404, not an ended playlist"))
+}

@@ -34,7 +34,11 @@ func startVarnish(t *testing.T, edge *launcher.Node) string {
 func startVarnishWithBackend(t *testing.T, backendAddress string) string {
 	t.Helper()
 	configuration := strings.Replace(harness.ReadTextFile(t, "../../deploy/varnish/vaselka.vcl"), "127.0.0.1:8440", backendAddress, 1)
-	configuration = strings.Replace(configuration, "SECRET_OF_THE_EDGES_CDN_SECRET_FILE", cdnSecret, 1)
+	return startVarnishWithConfiguration(t, strings.Replace(configuration, "SECRET_OF_THE_EDGES_CDN_SECRET_FILE", cdnSecret, 1))
+}
+
+func startVarnishWithConfiguration(t *testing.T, configuration string) string {
+	t.Helper()
 	configurationPath := harness.WriteTemporaryFile(t, "vaselka.vcl", configuration)
 	instanceDirectory := t.TempDir()
 	command := exec.Command("varnishd", "-F", "-j", "none", "-T", "127.0.0.1:0", "-n", instanceDirectory, "-f", configurationPath,

@@ -90,13 +90,14 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(backupsDescription, backupCounts[state], string(state))
 	}
 	sendGauge(underReplicatedDescription, underReplicatedCount)
-	sendGauge(unstartedDescription, total.UnstartedViewerCount)
+	sendGauge(unstartedDescription, countAlertingViewers(total.UnstartedViewerCount, total))
 	sendGauge(timedDescription, total.TimedViewerCount)
 	sendGauge(onTimeDescription, total.OnTimeViewerCount)
 	const minViewerCount, minReportCount = 20, 1000
 	dealReach := 1.0
 	if withHealthyHost.TimedViewerCount > minViewerCount {
-		dealReach = *withHealthyHost.EstimateDealReach()
+		lateCount := countAlertingViewers(withHealthyHost.TimedViewerCount-withHealthyHost.OnTimeViewerCount, withHealthyHost)
+		dealReach = 1 - lateCount/withHealthyHost.TimedViewerCount
 	}
 	sendGauge(dealReachDescription, dealReach)
 	sendGauge(stallShareDescription, float64(countAlertingStalls(withHealthyHost))/float64(max(withHealthyHost.PlayerReportCount, minReportCount)))
@@ -120,10 +121,22 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(capacityDescription, float64(capacity))
 }
 
+// minCrowdSize is the number of impaired viewers above which they may be a crowd behind one cache or NAT.
+const minCrowdSize = 25
+
+// countAlertingViewers counts each client address as one of the viewerCount viewers of audience that have missed time, unless
+// those are a crowd. A node of an earlier release names no address.
+func countAlertingViewers(viewerCount float64, audience status.Audience) float64 {
+	if viewerCount > minCrowdSize || audience.MissedSourceMask == 0 {
+		return viewerCount
+	}
+	return min(viewerCount, float64(audience.CountMissedSources()))
+}
+
 // countAlertingStalls counts each client address as one viewer, however many connections and edges it uses. Only more stalls
 // than minCrowdSize viewers can report are those of a crowd, which may share the address of a cache or a NAT.
 func countAlertingStalls(audience status.Audience) int {
-	const stallsPerViewer, minCrowdSize = 4, 25 // An edge accepts one stall per viewer in 2 s, and an Audience covers 8 s.
+	const stallsPerViewer = 4 // An edge accepts one stall per viewer in 2 s, and an Audience covers 8 s.
 	if audience.PlayerStallCount > stallsPerViewer*minCrowdSize {
 		return audience.PlayerStallCount
 	}

@@ -3,12 +3,14 @@ package control
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/partlog"
 	"vaselka/internal/transport/memnet"
 )
@@ -88,5 +90,17 @@ func TestStallsOfOneAddressCountAsThoseOfOneViewer(t *testing.T) {
 			total.Add(edge)
 		}
 		require.Equal(t, test.expectedCount, countAlertingStalls(total), "%+v", test)
+	}
+}
+
+func TestImpairedViewersOfOneAddressCountAsOne(t *testing.T) {
+	for _, test := range []struct{ addressCount, viewerCount, expectedCount int }{{1, 8, 1}, {1, 21, 1}, {3, 8, 3}, {1, 40, 40}} {
+		var counter cmcd.Counter
+		now := time.Unix(0, 0)
+		for index := range test.viewerCount {
+			counter.Add(cmcd.Report{UnstartedTime: 8 * time.Second, Source: [16]byte{byte(index % test.addressCount)}}, now)
+		}
+		audience := counter.Summarize(now.Add(8 * time.Second))
+		require.InDelta(t, test.expectedCount, countAlertingViewers(audience.UnstartedViewerCount, audience), 0.01, "%+v", test)
 	}
 }

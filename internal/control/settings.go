@@ -56,7 +56,7 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 	}
 	if patch.IsSuspended != nil && *patch.IsSuspended {
 		err = a.confirmSuspension(request.Context(), entry.Key)
-	} else if makesPrivate && entry.Value.RequiresToken() {
+	} else if makesPrivate {
 		err = a.confirmRestriction(request.Context(), entry.Key)
 	}
 	if err == nil && changesRetention {

@@ -51,7 +51,7 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 		entry, absentAt := catalog.FindEntry(name)
 		return edge.CatalogEntry{
 			Exists: entry.Exists(), IsPublic: entry.Value.IsPublic, RequiresToken: entry.Value.RequiresToken, ID: entry.Value.ID, AbsentAt: absentAt,
-			IsTakenDown: entry.Value.IsSuspended, RevocationID: entry.Value.RevocationID,
+			IsTakenDown: entry.Value.IsSuspended, RevocationID: entry.Value.RevocationID, Revision: entry.Revision,
 		}
 	}
 	config.GetCatalogConfirmationTime, config.Suspensions = catalog.ConfirmationTime, suspension.NewDetector(suspension.ReadBootTime)

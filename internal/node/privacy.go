@@ -27,7 +27,7 @@ func (s accessSource) Confirm(channels []string, reply func(channel string, conf
 			entry := s.findChannel(channel)
 			if confirmation.IsDeleted = entry.Value.ID != confirmation.ChannelID; !confirmation.IsDeleted {
 				confirmation.RequiresToken, confirmation.IsTakenDown = entry.Value.RequiresToken(), entry.Value.Settings.IsSuspended
-				confirmation.RevocationID = entry.Value.RevocationID
+				confirmation.IsPrivate, confirmation.RevocationID = !entry.Value.Settings.IsPublic, entry.Value.RevocationID
 			}
 		}
 		reply(channel, confirmation)

@@ -41,6 +41,8 @@ type Confirmation struct {
 	// RequiresToken and IsDeleted are what the writer's cache of channels says of ChannelID. The privacy of a deleted
 	// channel is unknown.
 	RequiresToken, IsDeleted bool
+	// IsPrivate makes an edge that has playback keys require a token, also if no control node has them.
+	IsPrivate bool
 	// IsTakenDown and RevocationID are the channel's suspension by a moderator and the state of its revoked viewers, from that cache too.
 	IsTakenDown  bool
 	RevocationID uint64
@@ -67,4 +69,5 @@ func (c *Confirmation) VisitFields(f *codec.Fields) {
 	f.Bool(14, &c.IsTakenDown)
 	codec.Uint(f, 15, &c.RevocationID)
 	f.Bool(16, &c.WriterLacksEtcd)
+	f.Bool(17, &c.IsPrivate)
 }

@@ -13,6 +13,8 @@ type Audience struct {
 	PlayerStallCount  int `json:"player_stall_count,omitempty"`
 	// StallSourceMask has one bit for the hash of each client address with a stall. All nodes select the same bit.
 	StallSourceMask uint32 `json:"stall_source_mask,omitempty"`
+	// MissedSourceMask is the same for the addresses with a viewer who is late or has had no picture.
+	MissedSourceMask uint32 `json:"missed_source_mask,omitempty"`
 	// TimedViewerCount counts the viewers that report their viewing time, and OnTimeViewerCount those of them whose
 	// picture is within the deadline of a deal.
 	TimedViewerCount  float64 `json:"timed_viewer_count,omitempty"`
@@ -26,6 +28,7 @@ func (a *Audience) Add(other Audience) {
 	a.PlayerReportCount += other.PlayerReportCount
 	a.PlayerStallCount += other.PlayerStallCount
 	a.StallSourceMask |= other.StallSourceMask
+	a.MissedSourceMask |= other.MissedSourceMask
 	a.TimedViewerCount += other.TimedViewerCount
 	a.OnTimeViewerCount += other.OnTimeViewerCount
 	a.UnstartedViewerCount += other.UnstartedViewerCount
@@ -34,8 +37,14 @@ func (a *Audience) Add(other Audience) {
 // AddStall counts a stall of the client with the given address.
 func (a *Audience) AddStall(source []byte) {
 	a.PlayerStallCount++
-	a.StallSourceMask |= 1 << (crc32.ChecksumIEEE(source) % 32)
+	a.StallSourceMask |= SelectSourceBit(source)
 }
+
+// SelectSourceBit returns the mask of one client address.
+func SelectSourceBit(source []byte) uint32 { return 1 << (crc32.ChecksumIEEE(source) % 32) }
+
+// CountMissedSources returns a lower bound on the number of client addresses in MissedSourceMask.
+func (a *Audience) CountMissedSources() int { return bits.OnesCount32(a.MissedSourceMask) }
 
 // CountStallSources returns a lower bound on the number of client addresses with a stall.
 func (a *Audience) CountStallSources() int { return bits.OnesCount32(a.StallSourceMask) }

@@ -33,11 +33,15 @@ func (c *Counter) Add(report Report, now time.Time) {
 		c.periods[windowPeriodCount].AddStall(report.Source[:])
 	}
 	coveredTime := max(report.WatchedTime, report.UnstartedTime)
+	var missedSourceMask uint32
+	if report.HasMissedTime() {
+		missedSourceMask = status.SelectSourceBit(report.Source[:])
+	}
 	for index, remainingTime := windowPeriodCount, coveredTime; remainingTime > 0; index, remainingTime = index+1, remainingTime-periodDuration {
 		share := float64(min(remainingTime, periodDuration)) / float64(coveredTime)
 		c.periods[index].Add(status.Audience{
 			TimedViewerCount: share * report.WatchedTime.Seconds(), OnTimeViewerCount: share * report.OnTime.Seconds(),
-			UnstartedViewerCount: share * report.UnstartedTime.Seconds(),
+			UnstartedViewerCount: share * report.UnstartedTime.Seconds(), MissedSourceMask: missedSourceMask,
 		})
 	}
 }

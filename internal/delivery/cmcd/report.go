@@ -27,7 +27,7 @@ type Report struct {
 	BitrateKbps        int
 	ThroughputKbps     int
 	HasStalled         bool
-	// Source identifies the client of a report that HasStalled. The caller of Parse sets it.
+	// Source identifies the client of a report that HasStalled or HasMissedTime. The caller of Parse sets it.
 	Source     [16]byte
 	IsStarting bool
 	// WatchedTime is the viewing time since the player's last report. OnTime is the part of it with a picture within
@@ -101,3 +101,6 @@ func parseReportedNumber(text string) int {
 	}
 	return int(number)
 }
+
+// HasMissedTime reports that the viewer was late, or had no picture, for some of the report's time.
+func (r *Report) HasMissedTime() bool { return r.OnTime < r.WatchedTime || r.UnstartedTime > 0 }

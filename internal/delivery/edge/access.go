@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/transport/httpserver"
@@ -32,6 +33,8 @@ type CatalogEntry struct {
 	RevocationID uint64
 	// ID is 0 if it is not known.
 	ID uint64
+	// Revision grows with each write of the entry.
+	Revision int64
 	// AbsentAt is a recent time at which no channel had the name, or zero.
 	AbsentAt time.Time
 }
@@ -113,7 +116,19 @@ func (g requestGrant) extendUntil(end time.Time) requestGrant {
 // requiresToken reports whether the catalog, the channel's writer or the edge's own settings ask for a token.
 func (l *waitList) requiresToken(current *snapshot) bool {
 	return l.access.RequiresToken || l.shard.edge.tokenKeys != nil && !l.access.IsPublic ||
-		current.RequiresToken && !isOtherChannel(l.access.ID, current.ChannelID)
+		l.channel.config.isTokenRequiredByWriter(&current.View) && !isOtherChannel(l.access.ID, current.ChannelID)
+}
+
+func (c *Config) isTokenRequiredByWriter(view *fanout.View) bool {
+	return view.RequiresToken || view.IsPrivate && c.TokenKeys != nil
+}
+
+// confirmRefusal replaces the response for a restriction that may have been lifted, which another edge would know.
+func (e *Edge) confirmRefusal(refusal *httpserver.Response, now time.Time) *httpserver.Response {
+	if e.isCatalogRecent(now) {
+		return refusal
+	}
+	return frontend.StaleCatalogResponse
 }
 
 // checkGrant returns an error response if granted does not hold for the window of current.
@@ -135,8 +150,10 @@ func (l *waitList) checkGrant(granted requestGrant, current *snapshot, now time.
 		return unconfirmedResponse
 	case !now.After(granted.tokenExpiry):
 		return nil
-	case !l.access.Exists && l.access.AbsentAt.IsZero() && !current.RequiresToken:
+	case !l.access.Exists && l.access.AbsentAt.IsZero() && !l.channel.config.isTokenRequiredByWriter(&current.View):
 		return unconfirmedResponse
+	case l.access.IsPublic && current.WriterLacksEtcd && l.shard.edge.isCatalogRecent(now):
+		return unconfirmedResponse // The writer may have missed the change to public.
 	}
 	return revokedResponse
 }

@@ -222,3 +222,31 @@ func TestCacheKeyOfAStaleCatalogSeparatesViewersWithoutATokenFromTheOthers(t *te
 		}
 	})
 }
+
+func TestWritersPrivacyAppliesAtAnEdgeWithKeys(t *testing.T) {
+	runWithCatalog(t, func(f *fixture, _ *CatalogEntry, prefix string) {
+		f.update(func(view *fanout.View) { view.IsPrivate = true })
+		f.requireResponse(f.get(listedPartPath), revokedResponse)
+		f.requireBody(f.get(prefix+listedPartPath), http.StatusOK, formatParts("107.1"))
+	})
+	runFixture(t, Config{}, func(f *fixture) {
+		f.update(func(view *fanout.View) { view.IsPrivate = true })
+		f.requireBody(f.get(listedPartPath), http.StatusOK, formatParts("107.1"))
+	})
+}
+
+func TestRestrictionThatMayHaveBeenLiftedIsNoFinalRefusal(t *testing.T) {
+	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, _ string) {
+		f.update(func(view *fanout.View) { view.RequiresToken, view.WriterLacksEtcd = true, true })
+		f.requireResponse(f.get(listedPartPath), unconfirmedResponse)
+
+		ann := f.signForHolder(token.Holder{ViewerID: "ann"})
+		entry.IsPublic = false
+		f.revokeByChannelID(entry, "ann")
+		f.edge.channels.config.GetCatalogConfirmationTime = func() time.Time { return time.Now().Add(-time.Minute) }
+		for _, prefix := range []string{"", ann} {
+			f.requireResponse(f.get(prefix+listedPartPath), frontend.StaleCatalogResponse)
+		}
+		require.Equal(f, http.StatusForbidden, f.get(ann+"x"+listedPartPath).response().Status(), "a page must still renew an invalid token")
+	})
+}

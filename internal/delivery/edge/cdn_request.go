@@ -149,7 +149,7 @@ func (s *session) authorizeRequest(request *httpserver.Request, target frontend.
 		return requestGrant{channelID: shared.prefix.ChannelID, isShared: true}, nil
 	}
 	if s.grant.viewer != nil && s.grant.viewer.isRevoked(keys, entry, s.grant.channelID) {
-		return requestGrant{}, frontend.ViewerRevokedResponse
+		return requestGrant{}, s.shard.edge.confirmRefusal(frontend.ViewerRevokedResponse, now)
 	}
 	return requestGrant{channelID: s.grant.channelID, viewer: s.grant.viewer, tokenExpiry: s.grant.tokenExpiry, hasUnverifiableToken: keys == nil && target.Token != ""}, nil
 }

@@ -19,10 +19,8 @@ const finalPlaylistDuration = media.Retention + media.MaxListingDelay
 // deletedChannel replaces the window of a channel that was deleted during a broadcast, so that its playlists still end after
 // its media has been taken down. They list one gap after the last segment, and no media or cue. It is immutable.
 type deletedChannel struct {
-	id uint64
-	// requiresToken is the channel's last known rule.
-	requiresToken bool
-	final         *snapshot
+	knownAccess
+	final *snapshot
 	// startTime is when no edge serves the earlier playlists any more, whose newest number is lower.
 	startTime time.Time
 }
@@ -33,6 +31,7 @@ type deletedChannelTable struct{ entries sync.Map }
 // knownAccess is the last rule that an edge knew of the channel with id. A deletion removes it from the catalog and the barriers.
 type knownAccess struct {
 	id                         uint64
+	revision                   int64
 	requiresToken, isTakenDown bool
 }
 
@@ -40,12 +39,9 @@ type knownAccess struct {
 func (c *channel) trackDeletion(view fanout.View, table *deletedChannelTable) {
 	if !view.IsDeleted && c.config.FindChannel != nil {
 		if entry := c.config.FindChannel(c.name); entry.Exists && entry.ID == view.ChannelID {
-			if entry.ID != c.access.id {
-				table.find(c.name, entry)
-			}
-			c.access = knownAccess{entry.ID, entry.RequiresToken || c.config.TokenKeys != nil && !entry.IsPublic, entry.IsTakenDown}
+			c.access = knownAccess{entry.ID, entry.Revision, entry.RequiresToken || c.config.TokenKeys != nil && !entry.IsPublic, entry.IsTakenDown}
 		}
-		c.access.requiresToken, c.access.isTakenDown = c.access.requiresToken || view.RequiresToken, c.access.isTakenDown || view.IsTakenDown
+		c.access.requiresToken, c.access.isTakenDown = c.access.requiresToken || c.config.isTokenRequiredByWriter(&view), c.access.isTakenDown || view.IsTakenDown
 		return
 	}
 	last := view.Window.Last()
@@ -54,7 +50,7 @@ func (c *channel) trackDeletion(view fanout.View, table *deletedChannelTable) {
 	}
 	if window := buildFinalWindow(view.Window); window != nil {
 		final := newSnapshot(c, fanout.View{Window: window}, &snapshot{})
-		name, deleted := c.name, &deletedChannel{c.access.id, c.access.requiresToken, final, time.Now().Add(token.RevocationBound)}
+		name, deleted := c.name, &deletedChannel{c.access, final, time.Now().Add(token.RevocationBound)}
 		table.entries.Store(name, deleted)
 		time.AfterFunc(finalPlaylistDuration, func() { table.entries.CompareAndDelete(name, deleted) })
 		c.access = knownAccess{}
@@ -81,10 +77,17 @@ func buildFinalWindow(window fanout.Window) fanout.Window {
 	return nil
 }
 
-// find returns nil unless the name's channel was deleted lately. An entry of a successor removes it for good.
+// removeSucceeded lets find see each successor, also one that nobody requests at this edge before it is deleted too.
+func (t *deletedChannelTable) removeSucceeded(findChannel func(name string) CatalogEntry) {
+	for name := range t.entries.Range {
+		t.find(name.(string), findChannel(name.(string)))
+	}
+}
+
+// find returns nil unless the name's channel was deleted lately. An entry of a successor, which can have the same ID, removes it for good.
 func (t *deletedChannelTable) find(name string, entry CatalogEntry) *deletedChannel {
 	if value, isFound := t.entries.Load(name); isFound {
-		if deleted := value.(*deletedChannel); !entry.Exists || entry.ID == deleted.id {
+		if deleted := value.(*deletedChannel); !entry.Exists || entry.ID == deleted.id && entry.Revision <= deleted.revision {
 			return deleted
 		}
 		t.entries.CompareAndDelete(name, value)

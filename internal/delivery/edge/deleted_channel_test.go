@@ -101,3 +101,13 @@ func TestSuccessorOrSuspensionHasNoFinalPlaylist(t *testing.T) {
 		f.requireResponse(f.getConfirmed(prefix+playlistPath), absentChannelResponse)
 	})
 }
+
+func TestSuccessorWithTheSameIDEndsTheFinalPlaylist(t *testing.T) {
+	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, prefix string) {
+		f.deleteChannel(entry)
+		*entry = CatalogEntry{Exists: true, IsPublic: true, ID: 1, Revision: 9}
+		f.advance(2 * time.Second)
+		*entry = CatalogEntry{AbsentAt: time.Now()}
+		f.requireResponse(f.getConfirmed(prefix+playlistPath), absentChannelResponse)
+	})
+}

@@ -35,14 +35,14 @@ type session struct {
 	viewer          admission.Viewer
 	openedListCount int
 	errors          frontend.ErrorCounter
-	// viewedChannel is that of the last media playlist request. The connection counts as one of its viewers.
-	viewedChannel *channel
-	viewerID      viewerID
+	// players starts in initialPlayers, which saves most connections a cache miss per request.
+	players        []player
+	initialPlayers [1]player
 	// playedChannel is that of the last request for media.
 	playedChannel *channel
-	// lastPlaylistRequest is zero unless the session is in shard.viewingSessions.
-	lastPlaylistRequest time.Time
-	meter               cmcd.Meter
+	// isViewing reports that the session is in shard.viewingSessions.
+	isViewing bool
+	meter     cmcd.Meter
 	// grant is the last token that was verified, so that a viewer's signature is checked once.
 	grant    grant
 	lease    connectionLease
@@ -176,7 +176,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 			s.meter.MeasureStartup(&report, now)
 		}
 		s.shard.edge.metrics.observePlayerReport(report)
-		if report.HasStalled = report.HasStalled && s.viewer.AcceptStall(now.Sub(s.shard.edge.startTime)); report.HasStalled {
+		if report.HasStalled = report.HasStalled && s.viewer.AcceptStall(now.Sub(s.shard.edge.startTime)); report.HasStalled || report.HasMissedTime() {
 			report.Source = clientshare.IdentifySource(s.connection.ReadPeerAddress())
 		}
 		list.channel.playerReports.Add(report, now)
@@ -233,14 +233,14 @@ func (s *session) recordMediaRequest(list *waitList, resource *hls.Resource, now
 func (s *session) authorize(tokenText, channelName string, entry CatalogEntry, now time.Time) *httpserver.Response {
 	keys := s.shard.edge.tokenKeys
 	if keys == nil && entry.RequiresToken {
-		return frontend.NewAuthorizationError(token.RefuseWithoutKeys(tokenText))
+		return s.describeRefusal(token.RefuseWithoutKeys(tokenText), now)
 	}
 	if keys == nil || tokenText == s.grant.token && channelName == s.grant.channel && now.Before(s.grant.expiry) && !s.grant.isRevokedBy(entry) {
 		return nil
 	}
 	granted, err := keys.Authorize(tokenText, channelName, now)
 	if err != nil {
-		return frontend.NewAuthorizationError(err)
+		return s.describeRefusal(err, now)
 	}
 	s.grant = grant{token: tokenText, channel: channelName, expiry: granted.Expiry, channelID: cmp.Or(granted.ChannelID, entry.ID)}
 	if granted.VerifiedToken != "" {
@@ -250,6 +250,13 @@ func (s *session) authorize(tokenText, channelName string, entry CatalogEntry, n
 		s.grant.viewer = &namedViewer{id: granted.ViewerID, channel: channelName, session: s}
 	}
 	return nil
+}
+
+func (s *session) describeRefusal(err error, now time.Time) *httpserver.Response {
+	if token.IsLiftable(err) {
+		return s.shard.edge.confirmRefusal(frontend.NewAuthorizationError(err), now)
+	}
+	return frontend.NewAuthorizationError(err)
 }
 
 // describeAuthorization answers a request that authorize has accepted. The answer expires with the token.
@@ -267,7 +274,7 @@ func (s *session) describeAuthorization(entry CatalogEntry, now time.Time) *http
 
 // Close implements httpserver.Session.
 func (s *session) Close() {
-	s.setViewedChannel(nil, anonymousViewer)
+	s.removePlayers(func(player) bool { return true })
 	s.viewer.Close()
 	s.releaseLease()
 	s.isClosed = true

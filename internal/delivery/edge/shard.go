@@ -41,6 +41,8 @@ type shard struct {
 	stalls              holdEstimator
 	sharedHeads         map[sharedHeadKey]*httpserver.Head
 	starvedRefusalCount uint64
+	// isFirst gives this shard the edge's periodic work.
+	isFirst bool
 	// isStarved is the only member that other goroutines read.
 	isStarved atomic.Bool
 }
@@ -48,7 +50,7 @@ type shard struct {
 func newShard(edge *Edge, worker httpserver.Worker) *shard {
 	s := &shard{
 		edge: edge, worker: worker, dispatcher: frontend.Dispatcher{Worker: worker, Endpoints: edge.endpoints, ServesReplay: true},
-		waitLists: map[string]*waitList{}, admission: edge.admission.Worker(len(edge.shards)), lastReport: edge.startTime,
+		waitLists: map[string]*waitList{}, admission: edge.admission.Worker(len(edge.shards)), lastReport: edge.startTime, isFirst: len(edge.shards) == 0,
 	}
 	if newReplayWorker := edge.channels.config.NewReplayWorker; newReplayWorker != nil {
 		s.replay = newReplayWorker(worker, edge.readWorkerLink)
@@ -59,7 +61,9 @@ func newShard(edge *Edge, worker httpserver.Worker) *shard {
 
 // OpenSession implements httpserver.Handler.
 func (s *shard) OpenSession(connection httpserver.Connection) httpserver.Session {
-	return &session{shard: s, connection: connection, viewer: s.admission.NewViewer(connection, rand.Float64())}
+	opened := &session{shard: s, connection: connection, viewer: s.admission.NewViewer(connection, rand.Float64())}
+	opened.players = opened.initialPlayers[:0]
+	return opened
 }
 
 // Tick implements httpserver.Handler.
@@ -83,7 +87,9 @@ func (s *shard) Tick(now time.Time) {
 		for _, list := range s.waitLists {
 			list.isStalled = now.Sub(list.lastRequest) < plainHold+time.Second && list.channel.snapshot.Load().isStalled(now)
 		}
-		s.closeIdleWaitLists(now)
+		if s.closeIdleWaitLists(now); s.isFirst {
+			s.edge.channels.deleted.removeSucceeded(s.edge.findChannel)
+		}
 		s.admission.Update(now.Sub(s.edge.startTime), admission.Usage{Usage: s.worker.Usage(), ResponseCount: s.responseCount, IsStarved: s.stalls.isStarved()})
 		s.worker.SetLink(s.edge.admission.Status().Link)
 	}

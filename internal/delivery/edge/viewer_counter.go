@@ -44,38 +44,69 @@ func (c *viewerCounter) countConnections(id viewerID) int {
 	return c.connectionCounts[id]
 }
 
-func (s *session) setViewedChannel(viewed *channel, id viewerID) {
-	if viewed == s.viewedChannel && id == s.viewerID {
-		return
+// maxPlayersPerConnection bounds the viewers that one connection counts as. A page's players share one on HTTP/2.
+const maxPlayersPerConnection = 16
+
+// player is one viewer on a connection, with its last request for a media playlist.
+type player struct {
+	channel     *channel
+	id          viewerID
+	requestTime time.Time
+}
+
+func (id viewerID) isNamed() bool { return id != anonymousViewer && id != countedViewer }
+
+func (s *session) removePlayers(isRemoved func(player) bool) {
+	s.players = slices.DeleteFunc(s.players, func(other player) bool {
+		if !isRemoved(other) {
+			return false
+		}
+		other.channel.viewers.add(other.id, -1)
+		return true
+	})
+}
+
+// findPlayer returns the index of the player that has sent a request, or -1. A player need not name itself in every request, so
+// one without an ID belongs to the channel's newest player.
+func (s *session) findPlayer(viewed *channel, id viewerID) int {
+	for index, other := range slices.Backward(s.players) {
+		if other.channel == viewed && (other.id == id || id == anonymousViewer && other.id.isNamed()) {
+			return index
+		}
 	}
-	if s.viewedChannel != nil {
-		s.viewedChannel.viewers.add(s.viewerID, -1)
+	return -1
+}
+
+// addPlayer removes the players that the new one may have been: on its previous channel, or before it had this ID.
+func (s *session) addPlayer(added player) {
+	s.removePlayers(func(other player) bool {
+		return other.id == added.id || other.channel == added.channel && (!other.id.isNamed() || !added.id.isNamed())
+	})
+	if len(s.players) < maxPlayersPerConnection {
+		s.players = append(s.players, added)
+		added.channel.viewers.add(added.id, 1)
 	}
-	if viewed != nil {
-		viewed.viewers.add(id, 1)
-	}
-	s.viewedChannel, s.viewerID = viewed, id
 }
 
 func (s *session) recordPlaylistRequest(viewed *channel, id viewerID, now time.Time) {
-	if s.lastPlaylistRequest.IsZero() {
-		s.shard.viewingSessions = append(s.shard.viewingSessions, s)
+	if !s.isViewing {
+		s.isViewing, s.shard.viewingSessions = true, append(s.shard.viewingSessions, s)
 	}
-	s.lastPlaylistRequest = now
-	s.setViewedChannel(viewed, id)
+	if index := s.findPlayer(viewed, id); index >= 0 {
+		s.players[index].requestTime = now
+	} else {
+		s.addPlayer(player{viewed, id, now})
+	}
 	if viewed == s.playedChannel && viewed.snapshot.Load().isStalled(now) {
 		s.viewer.WaitForMedia(now.Sub(s.shard.edge.startTime))
 	}
 }
 
-// removeIdleViewers stops counting the connections that a browser keeps open after their page has gone.
+// removeIdleViewers stops counting the players on the connections that a browser keeps open after their page has gone.
 func (s *shard) removeIdleViewers(now time.Time) {
 	s.viewingSessions = slices.DeleteFunc(s.viewingSessions, func(viewing *session) bool {
-		if viewing.viewedChannel != nil && now.Sub(viewing.lastPlaylistRequest) <= idleChannelTimeout {
-			return false
-		}
-		viewing.setViewedChannel(nil, anonymousViewer)
-		viewing.lastPlaylistRequest = time.Time{}
-		return true
+		viewing.removePlayers(func(other player) bool { return now.Sub(other.requestTime) > idleChannelTimeout })
+		viewing.isViewing = len(viewing.players) > 0
+		return !viewing.isViewing
 	})
 }

@@ -17,6 +17,7 @@ func TestBarriersCarryPrivacyThroughRelays(t *testing.T) {
 		s.runFor(600 * time.Millisecond)
 		for _, edge := range s.listNodes(topology.RoleEdge) {
 			require.Equal(t, requiresToken, edge.channel().requiresToken)
+			require.Equal(t, requiresToken, edge.channel().isPrivate)
 			require.Equal(t, isDeleted, edge.channel().isDeleted)
 		}
 	}

@@ -214,8 +214,9 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 func (c *channel) updateAccess(confirmation partlog.Confirmation) (isChanged bool) {
 	requiresToken := confirmation.RequiresToken || confirmation.HasOnlyHistory && c.requiresToken
 	isTakenDown := confirmation.IsTakenDown || confirmation.HasOnlyHistory && c.isTakenDown
-	isChanged = requiresToken != c.requiresToken || confirmation.IsDeleted != c.isDeleted || isTakenDown != c.isTakenDown
-	c.requiresToken, c.isDeleted, c.isTakenDown = requiresToken, confirmation.IsDeleted, isTakenDown
+	isPrivate := confirmation.IsPrivate || confirmation.HasOnlyHistory && c.isPrivate
+	isChanged = requiresToken != c.requiresToken || isPrivate != c.isPrivate || confirmation.IsDeleted != c.isDeleted || isTakenDown != c.isTakenDown
+	c.requiresToken, c.isPrivate, c.isDeleted, c.isTakenDown = requiresToken, isPrivate, confirmation.IsDeleted, isTakenDown
 	if !confirmation.HasOnlyHistory && confirmation.RevocationID != c.revocationID {
 		c.revocationID, isChanged = confirmation.RevocationID, true
 	}

@@ -189,7 +189,7 @@ func (n *Node) buildView(state *channel) View {
 	view := *state.boundView
 	view.ChannelID, view.IsAbsent, view.IsSuspended = state.id, state.isAbsent, state.isSuspended
 	view.UpstreamDelay = state.upstream.getEstimate()
-	view.RequiresToken, view.IsDeleted = state.requiresToken, state.isDeleted
+	view.RequiresToken, view.IsPrivate, view.IsDeleted = state.requiresToken, state.isPrivate, state.isDeleted
 	view.IsTakenDown, view.RevocationID, view.WriterLacksEtcd = state.isTakenDown, state.revocationID, state.writerLacksEtcd
 	view.ShedRungs = state.getShedRungs()
 	// Only a barrier tells whose records an early subscription has delivered, and who may see them.

@@ -180,7 +180,7 @@ func (s *simulator) confirm(origin *simulatedNode) partlog.Confirmation {
 	case origin == s.writer:
 		return partlog.Confirmation{
 			Status: partlog.BarrierConfirmed, Position: s.log.Records[len(s.log.Records)-1].Position,
-			ChannelID: s.channelID, ChannelFirstSequence: s.channelFirstSequence, QueueDelay: s.queueDelay, RequiresToken: s.requiresToken, IsDeleted: s.isDeleted,
+			ChannelID: s.channelID, ChannelFirstSequence: s.channelFirstSequence, QueueDelay: s.queueDelay, RequiresToken: s.requiresToken, IsPrivate: s.requiresToken, IsDeleted: s.isDeleted,
 		}
 	case origin.tree.self.Name == s.writerName:
 		return partlog.Confirmation{Status: partlog.BarrierUnavailable}

@@ -74,9 +74,9 @@ type channel struct {
 	// id and firstSequence are from the newest barrier that passed. Earlier records belong to a deleted channel.
 	id, firstSequence uint64
 	// These are from that barrier too, and so are no older than confirmedAt.
-	requiresToken, isDeleted, isTakenDown bool
-	revocationID                          uint64
-	writerLacksEtcd                       bool
+	requiresToken, isPrivate, isDeleted, isTakenDown bool
+	revocationID                                     uint64
+	writerLacksEtcd                                  bool
 	// resultStart is the start of the newest barrier that passed, and isBroadcasting whether it found the channel.
 	resultStart    time.Duration
 	isBroadcasting bool

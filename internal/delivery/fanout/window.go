@@ -23,9 +23,9 @@ type View struct {
 	// IsUnlisted reports that Window ends a broadcast which has only media left, and no playlists.
 	IsUnlisted bool
 	// These are those of a partlog.Confirmation that is no older than ConfirmedAt.
-	RequiresToken, IsDeleted, IsTakenDown bool
-	RevocationID                          uint64
-	WriterLacksEtcd                       bool
+	RequiresToken, IsPrivate, IsDeleted, IsTakenDown bool
+	RevocationID                                     uint64
+	WriterLacksEtcd                                  bool
 	// IsSuspended reports that the channel's writer takes no frames because it lacks CPU time.
 	IsSuspended bool
 	// ShedRungs are the upper rungs that a far link on the path cannot carry in time. An edge must not list them.

@@ -17,7 +17,10 @@ func (r *Router) authorize(tokenText, channel string, now time.Time) (verifiedTo
 func (r *Router) authorizeTarget(target frontend.Target, now time.Time) (verifiedToken string, err error) {
 	granted, err := r.findGrant(target.Token, target.Channel, now)
 	if err == nil && r.isSuspended(target.Channel) && (!target.IsReplay || !granted.IsModerator()) {
-		return "", token.ErrChannelSuspended
+		granted, err = token.Grant{}, token.ErrChannelSuspended
+	}
+	if token.IsLiftable(err) && !r.isCatalogRecent(now) {
+		err = token.ErrAccessUnknown
 	}
 	return granted.VerifiedToken, err
 }

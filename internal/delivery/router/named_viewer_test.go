@@ -59,3 +59,20 @@ func TestPathwaysOfAPageServeOnlyTheSameViewerWithTheSameAccess(t *testing.T) {
 		require.NotContains(t, string(response.Body()[0]), signing.URL)
 	}
 }
+
+func TestRouterWithAStaleCatalogGivesNoFinalRefusalAndNoUnsignedURL(t *testing.T) {
+	keys, err := token.ParseKeys(strings.Repeat("k", token.MinKeySize))
+	require.NoError(t, err)
+	keys.IsPublic = func(channel string) (bool, bool) { return channel != "private", true }
+	f := newPathwayFixture(t, newTestFleet(2), keys, firstCDN)
+	f.config.IsSuspended = func(channel string) bool { return channel == "suspended" }
+	f.config.GetCatalogConfirmationTime = func() time.Time { return time.Now().Add(-time.Minute) }
+	for _, channel := range []string{"private", "suspended"} {
+		_, err := f.authorize("", channel, time.Now())
+		require.ErrorIs(t, err, token.ErrAccessUnknown, channel)
+	}
+	tokenText, err := keys.Sign("deals", time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	uris, _ := f.join(tokenText, "")
+	require.Contains(t, uris[0], token.FormatPathPrefix(tokenText))
+}

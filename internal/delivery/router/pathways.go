@@ -135,13 +135,13 @@ func (r *Router) listChoices(request *playlistRequest) []cdn.Choice {
 	return choices
 }
 
-// isPrivate reports that the viewer has needed its token.
+// isPrivate reports that the viewer has needed its token, or may have by a change that this router has missed.
 func (r *Router) isPrivate(request *playlistRequest) bool {
 	if request.Token == "" {
 		return false
 	}
 	_, err := r.config.TokenKeys.Authorize("", request.Channel, time.Now())
-	return err != nil
+	return err != nil || !r.isCatalogRecent(time.Now())
 }
 
 // hashWeights returns a text that changes with the weight of any of the router's pathways, or "" without a CDN.

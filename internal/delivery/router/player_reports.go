@@ -6,6 +6,7 @@ import (
 
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/delivery/cmcd"
+	"vaselka/internal/transport/clientshare"
 )
 
 // recordPlayerReport counts the CMCD of a request for a broadcasting channel. A viewer who reaches no edge can report
@@ -14,6 +15,7 @@ func (s *session) recordPlayerReport(channel, text string, now time.Time) {
 	report := cmcd.Parse(text, "")
 	report.HasStalled = false
 	if s.meter.LimitReport(&report, now); report.WatchedTime > 0 {
+		report.Source = clientshare.IdentifySource(s.connection.ReadPeerAddress())
 		// The name is a substring of a request, which must not stay in memory.
 		counter, _ := s.router.playerReports.LoadOrStore(strings.Clone(channel), new(cmcd.Counter))
 		counter.(*cmcd.Counter).Add(report, now)

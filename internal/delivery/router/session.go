@@ -30,11 +30,14 @@ type handler struct {
 }
 
 // OpenSession implements httpserver.Handler.
-func (h *handler) OpenSession(httpserver.Connection) httpserver.Session { return &session{handler: h} }
+func (h *handler) OpenSession(connection httpserver.Connection) httpserver.Session {
+	return &session{handler: h, connection: connection}
+}
 
 // session is the state of one connection.
 type session struct {
 	*handler
+	connection httpserver.Connection
 	errors     frontend.ErrorCounter
 	assignment assignment
 	meter      cmcd.Meter

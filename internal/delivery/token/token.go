@@ -36,8 +36,8 @@ const (
 // ErrMissing is returned for an empty token.
 var ErrMissing = errors.New("playback token is missing: expected a path that starts with /t/{token}")
 
-// ErrAccessUnknown is returned in place of a refusal while the channel may be public. It is temporary.
-var ErrAccessUnknown = errors.New("this node does not know yet whether the channel is public")
+// ErrAccessUnknown is returned in place of a refusal that may not apply. It is temporary.
+var ErrAccessUnknown = errors.New("this node does not know the channel's current access rules")
 
 // ErrNoKeys is a fault of the node and not of the token, which another node may accept.
 var ErrNoKeys = errors.New("the channel needs a playback token, which this node cannot verify, because it has no --playback-key-file")
@@ -47,6 +47,12 @@ var (
 	ErrViewerRevoked    = errors.New("this viewer's access to the channel has been revoked")
 	ErrChannelSuspended = errors.New("a moderator has suspended the channel")
 )
+
+// IsLiftable reports a refusal that a change of the channel's access rules can end, and that is no fault of a token.
+// A node that may have missed such a change must not present it as final.
+func IsLiftable(err error) bool {
+	return errors.Is(err, ErrMissing) || errors.Is(err, ErrViewerRevoked) || errors.Is(err, ErrChannelSuspended)
+}
 
 // RefuseWithoutKeys returns the error of a node without Keys for a channel that requires a token.
 func RefuseWithoutKeys(token string) error {

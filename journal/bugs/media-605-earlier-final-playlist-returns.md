@@ -1,0 +1,13 @@
+# MEDIA-605: The final playlist of an earlier deletion returned (H11)
+
+**Found by** an independent record of clients' requests under faults.
+
+**Symptom.** After a channel was deleted twice within 17 s, with its archived ID in between, its media sequence fell for up to 3 s.
+
+**Cause.** An edge dropped a final playlist only for a successor with another ID, and only if a request made it look.
+
+**Fix.** A catalog entry with a later revision is a successor too, and the edge looks for one periodically.
+
+**Cost.** None measured. A change of settings that reaches an edge only after the channel's deletion costs it the final playlist.
+
+**Test.** `TestSuccessorWithTheSameIDEndsTheFinalPlaylist`.
