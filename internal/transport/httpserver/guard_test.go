@@ -13,18 +13,16 @@ import (
 
 var testRefusal, testPause = NewResponse(http.StatusForbidden, nil, []byte("no")), NewResponse(http.StatusServiceUnavailable, nil)
 
-// startHeldRequest returns the head of a response that respond sends, or nil if the request has failed.
-func (s *testServer) startHeldRequest(client *testClient, respond func(Stream)) *http.Response {
+// startHeldRequest returns the body of a response that respond sends, once its head has arrived.
+func (s *testServer) startHeldRequest(client *testClient, respond func(Stream)) io.Reader {
 	go func() {
 		stream := <-s.held
 		s.worker.Post(func() { respond(stream) })
 	}()
 	response, err := client.Get(client.baseURL + "/hold")
-	if err != nil {
-		return nil
-	}
+	require.NoError(s.t, err)
 	s.t.Cleanup(func() { response.Body.Close() })
-	return response
+	return response.Body
 }
 
 func TestBodyOfAnotherLengthThanDeclaredIsAborted(t *testing.T) {
@@ -49,14 +47,13 @@ func TestBodyOfAnotherLengthThanDeclaredIsAborted(t *testing.T) {
 func TestRefusalEndsAResponseThatIsBeingSent(t *testing.T) {
 	forEachServerAndTransport(t, func(t *testing.T, server *testServer, client *testClient) {
 		var refusal atomic.Pointer[Response]
-		response := server.startHeldRequest(client, func(stream Stream) {
+		reader := server.startHeldRequest(client, func(stream Stream) {
 			stream.SetGuard(GuardFunc(refusal.Load))
 			stream.Respond(NewResponse(http.StatusOK, testFields, testData, testData, testData, testData), PriorityNormal)
 		})
-		require.NotNil(t, response)
 		refusal.Store(testRefusal)
 		time.Sleep(guardInterval)
-		size, err := io.Copy(io.Discard, response.Body)
+		size, err := io.Copy(io.Discard, reader)
 		require.Error(t, err)
 		require.Less(t, size, int64(len(testData)), "only the buffers' content arrives")
 	})
@@ -66,12 +63,11 @@ func TestTemporaryRefusalPausesALongResponse(t *testing.T) {
 	forEachServerAndTransport(t, func(t *testing.T, server *testServer, client *testClient) {
 		var refusal atomic.Pointer[Response]
 		var held Stream
-		response := server.startHeldRequest(client, func(stream Stream) {
+		reader := server.startHeldRequest(client, func(stream Stream) {
 			held = stream
 			stream.SetGuard(GuardFunc(refusal.Load))
 			stream.Begin(NewHead(http.StatusOK, testFields).NewLongResponse(1000))
 		})
-		require.NotNil(t, response)
 		refusal.Store(testPause)
 		time.Sleep(guardInterval)
 		server.run(func() {
@@ -79,7 +75,7 @@ func TestTemporaryRefusalPausesALongResponse(t *testing.T) {
 			held.End()
 		})
 		time.AfterFunc(4*guardInterval, func() { refusal.Store(nil) })
-		body, err := io.ReadAll(response.Body)
+		body, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		require.Nil(t, refusal.Load(), "the body has arrived during the pause")
 		require.Equal(t, testData[:1000], body)
