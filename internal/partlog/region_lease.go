@@ -20,6 +20,8 @@ const (
 	regionCandidateCount = 3
 	// regionSilenceTimeout is suspicionTimeout between regions. It covers the retransmission of one segment.
 	regionSilenceTimeout = 600 * time.Millisecond
+	// arbiterExitTimeout keeps the arbiters of a region through a short partition, after which they answer sooner than they register.
+	arbiterExitTimeout = 2 * HoldDownPeriod
 	// arbiterRankingKey gives all origins the same candidates, so a takeover already has connections to a lost writer's arbiters.
 	arbiterRankingKey = "arbiters"
 )
@@ -184,7 +186,7 @@ func (w *Writer) getProposedLease() RegionLease {
 }
 
 // selectRegionLease returns the lease that should follow current. Silent arbiters stay while the others form a quorum, so the loss
-// of a region causes no write to etcd during its failovers. They go when their registration does, because a fence would need their answers.
+// of a region causes no write to etcd during its failovers. They go once they have exited, because a fence would need their answers.
 func (n *Node) selectRegionLease(current RegionLease) RegionLease {
 	rankArbiter := func(a *regionArbiter) int {
 		switch isCurrent, isUsable := slices.Contains(current.Arbiters, a.Member), n.isUsableArbiter(a); {
@@ -221,10 +223,10 @@ func (n *Node) selectRegionLease(current RegionLease) RegionLease {
 	return next
 }
 
-// hasArbiterExited reports whether the process has left the directory and does not answer.
+// hasArbiterExited reports whether the process has left the directory and does not answer, after a drain or for arbiterExitTimeout.
 func (n *Node) hasArbiterExited(a *regionArbiter) bool {
 	p := n.peersByName[a.Name]
-	return n.isSilentArbiter(a) && (p == nil || !p.isRegistered || p.BootID != a.BootID)
+	return n.isSilentArbiter(a) && (a.health == HealthDraining || n.readClock()-a.answeredAt > arbiterExitTimeout) && (p == nil || !p.isRegistered || p.BootID != a.BootID)
 }
 
 func countInRegion(arbiters []*regionArbiter, region string) (count int) {

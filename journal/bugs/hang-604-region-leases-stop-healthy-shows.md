@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| A minute after one region's drain, another's loss had no failover. | The lease kept the drained arbiters, whose addresses had expired. | A writer drops silent arbiters that have left the directory. | `TestRegionFailsOverWhileAnotherIsDrained` |
+| A minute after one region's drain, another's loss had no failover. | The lease kept the drained arbiters, whose addresses had expired. | A writer drops silent arbiters that have left the directory, at once after a drain and otherwise after 20 s. | `TestRegionFailsOverWhileAnotherIsDrained` |
 | A region without etcd lost its shows after a minute. | Only a pong renewed an unregistered origin's address, and distant origins get no pings. | Every message renews it. | `TestUnregisteredWriterKeepsItsRegionLease` |
 | With one region drained, the loss of a second disconnected the third's hosts. | An election outlasts the 600 ms after which a region counted as cut off. | Adapters get `isolated` at once only if two regions fell silent together, and otherwise after 4 s. | `TestLossOfTheOnlyOtherRegionIsNoCertainCutOff` |
 | A writer that viewers could not reach was replaced after 17 to 21 s. | The one origin of its region that children probed was the writer itself. | They skip the last known writer. It now takes 1.8 s. | `TestRelaysAskTheRegionOfAnUnreachableWriter` |
