@@ -198,6 +198,7 @@ func (n *testNode) UnwatchState(name string)                              { dele
 func (*testNode) RequestBroadcastConfirmation()                           {}
 func (*testNode) RequestStateConfirmation()                               {}
 func (*testNode) ListEntries(Key) []Entry                                 { return nil }
+func (*testNode) ListPositions(Key) []EntryPosition                       { return nil }
 func (*testNode) OnWriterStarted(*Writer)                                 {}
 func (*testNode) OnHistoryLoaded(*Writer, []*media.Record)                {}
 func (n *testNode) OnWriterStalled(*Writer)                               { n.hasStalled = true }

@@ -16,3 +16,9 @@ type Entry struct {
 	CommittedCount uint64
 	Record         *media.Record
 }
+
+// EntryPosition is what a store knows of an entry without decoding its header.
+type EntryPosition struct {
+	Index    uint64
+	Position media.Position
+}

@@ -17,7 +17,9 @@ type Environment interface {
 	Send(nodeName string, message *Message)
 	// WriteEntry stores an entry durably. Callbacks without an error run in the order of the calls.
 	WriteEntry(entry Entry, done func(error))
+	// ListEntries decodes each header, so periodic work uses ListPositions.
 	ListEntries(key Key) []Entry
+	ListPositions(key Key) []EntryPosition
 	// ReadRecord passes nil to done if the record is missing or corrupt.
 	ReadRecord(key Key, index uint64, done func(*media.Record))
 	// SwapState applies swap if its conditions hold. Whether or not the key has swap.Revision, done receives the key's

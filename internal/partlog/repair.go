@@ -65,9 +65,10 @@ func (r *windowRepair) updatePending() (isComplete bool) {
 	n, start := r.channel.node, media.Position{Sequence: r.channel.findFirstRetainedSequence()}
 	isListed := true
 	for index, generation := range r.generations {
-		stored := map[uint64]*media.Record{}
-		for _, entry := range n.environment.ListEntries(generation.key) {
-			stored[entry.Record.Index] = entry.Record
+		positions := n.environment.ListPositions(generation.key)
+		stored := make(map[uint64]*EntryPosition, len(positions))
+		for offset := range positions {
+			stored[positions[offset].Index] = &positions[offset]
 		}
 		// The disk has every record from firstIndex to the generation's end.
 		firstIndex := generation.EndIndex
@@ -124,7 +125,7 @@ func (r *windowRepair) receive(message *Message) {
 
 // recordCopy precedes the write of a record that a repair has fetched.
 func (c *channel) recordCopy(key Key) {
-	if !slices.Contains(c.copiedKeys, key) && len(c.node.environment.ListEntries(key)) == 0 {
+	if !slices.Contains(c.copiedKeys, key) && len(c.node.environment.ListPositions(key)) == 0 {
 		c.copiedKeys = append(c.copiedKeys[max(len(c.copiedKeys)+1-maxClosedGenerationCount, 0):], key)
 	}
 }
@@ -181,7 +182,9 @@ func (t *takeover) hasSynced(member Member, endIndex uint64) bool {
 // isNeededForRepair reports whether the window has fewer than two other complete stores, and a member can still copy from this node.
 func (c *channel) isNeededForRepair() bool {
 	n := c.node
-	hasRecords := func(closed ClosedGeneration) bool { return len(n.environment.ListEntries(closed.buildKey(c.name))) > 0 }
+	hasRecords := func(closed ClosedGeneration) bool {
+		return len(n.environment.ListPositions(closed.buildKey(c.name))) > 0
+	}
 	if !slices.Contains(c.state.listHolders(len(c.state.ClosedGenerations)), n.self.Name) {
 		return false
 	}

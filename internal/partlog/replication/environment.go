@@ -38,6 +38,10 @@ func (e environment) ListEntries(key partlog.Key) []partlog.Entry {
 	return e.disk.store.ListEntries(key)
 }
 
+func (e environment) ListPositions(key partlog.Key) []partlog.EntryPosition {
+	return e.disk.store.ListPositions(key)
+}
+
 func (e environment) ReadRecord(key partlog.Key, index uint64, done func(*media.Record)) {
 	e.disk.queueRead(key, index, done)
 }

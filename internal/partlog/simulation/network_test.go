@@ -26,6 +26,9 @@ type link struct {
 
 func (p *process) Send(nodeName string, message *partlog.Message) {
 	w, target := p.world, p.world.findHost(nodeName)
+	if message.Type == partlog.TypeList {
+		w.listRequestCount++
+	}
 	if target == p.host {
 		w.schedule(0, func() { p.executeFirst(func() { p.node.Receive(message) }) })
 		return

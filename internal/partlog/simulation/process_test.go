@@ -207,7 +207,17 @@ func (p *process) verifyCopy(entry partlog.Entry) {
 	}
 }
 
+func (p *process) ListPositions(key partlog.Key) []partlog.EntryPosition {
+	p.listVerifiedEntries(key)
+	return p.store.ListPositions(key)
+}
+
 func (p *process) ListEntries(key partlog.Key) []partlog.Entry {
+	p.world.decodedListCount++
+	return p.listVerifiedEntries(key)
+}
+
+func (p *process) listVerifiedEntries(key partlog.Key) []partlog.Entry {
 	entries := p.store.ListEntries(key)
 	for _, entry := range entries {
 		p.verifyCopy(entry) // Recovery finds entries whose write never returned.

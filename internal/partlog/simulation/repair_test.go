@@ -150,3 +150,12 @@ func TestStoreThatLacksSpaceCopiesNothingAndStaysIncomplete(t *testing.T) {
 		}
 	})
 }
+
+// Headers are decoded in the loop that commits records. A drain polls IsDrained at each tick, and a repair compares its disk four times a second.
+func TestDrainsAndRepairsDecodeHeadersOnlyForListRequests(t *testing.T) {
+	forEachSettledWorld(t, func(w *world, c *channel) {
+		w.drainAndErase(c.listMembers()[0])
+		w.drainAndErase(c.listMembers()[1])
+		w.require(w.decodedListCount <= w.listRequestCount, "the nodes decoded %d lists for %d requests", w.decodedListCount, w.listRequestCount)
+	})
+}

@@ -29,6 +29,8 @@ type world struct {
 	events        []event
 	nextRank      uint64
 	outcomes      map[string]int
+	// decodedListCount counts the calls of ListEntries, and listRequestCount the messages of TypeList.
+	decodedListCount, listRequestCount int
 
 	hosts    []*host
 	network  network

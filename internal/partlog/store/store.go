@@ -27,17 +27,18 @@ var ErrNotFound = errors.New("record not found")
 // location is an entry without its payload. Its header stays encoded, because the garbage collector would otherwise spend most of
 // its time on the headers of all stored records.
 type location struct {
-	key                             partlog.Key
-	committedCount, index, sequence uint64
-	encodedHeader                   []byte
-	file                            *logFile
-	payloadOffset                   int64
-	payloadSize                     int
+	key                   partlog.Key
+	committedCount, index uint64
+	position              media.Position
+	encodedHeader         []byte
+	file                  *logFile
+	payloadOffset         int64
+	payloadSize           int
 }
 
 func newLocation(entry partlog.Entry, encodedHeader []byte, file *logFile, payloadOffset int64) location {
 	return location{
-		key: entry.Key, committedCount: entry.CommittedCount, index: entry.Record.Index, sequence: entry.Record.Sequence,
+		key: entry.Key, committedCount: entry.CommittedCount, index: entry.Record.Index, position: entry.Record.Position,
 		encodedHeader: bytes.Clone(encodedHeader), file: file, payloadOffset: payloadOffset, payloadSize: entry.Record.PayloadSize(),
 	}
 }
@@ -248,7 +249,7 @@ func (s *Store) addLocations(locations []location) {
 	for _, added := range locations {
 		s.locations[added.key] = append(s.locations[added.key], added)
 		retentions := added.file.retentions
-		retentions[added.key.Channel] = channelRetention{lastSequence: max(retentions[added.key.Channel].lastSequence, added.sequence)}
+		retentions[added.key.Channel] = channelRetention{lastSequence: max(retentions[added.key.Channel].lastSequence, added.position.Sequence)}
 	}
 }
 
@@ -257,6 +258,18 @@ func (s *Store) ListKeys() []partlog.Key {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Collect(maps.Keys(s.locations))
+}
+
+// ListPositions is ListEntries without the cost of decoding.
+func (s *Store) ListPositions(key partlog.Key) []partlog.EntryPosition {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	positions := make([]partlog.EntryPosition, len(s.locations[key]))
+	for index := range positions {
+		stored := &s.locations[key][index]
+		positions[index] = partlog.EntryPosition{Index: stored.index, Position: stored.position}
+	}
+	return positions
 }
 
 // ListEntries returns a generation's entries in any order, without payloads, and one that is being compacted twice. It does no I/O.
