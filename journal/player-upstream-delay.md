@@ -26,6 +26,8 @@ An increase moves the live clock's offset later by the same amount, and a decrea
 source delay, is wrong here: when an edge corrects an overestimate, the parts come no earlier, and the player would see a lasting lag. An
 offset that is too late is corrected by one sample, and one that is too early by only 5 ms in 10 s.
 
+Only an increase beyond the share that the offset already holds counts, because [a CDN alternates between edges](bugs/hang-607-players-drift-or-stay-on-a-bad-path.md).
+
 ## Result
 
 One edge behind a delayed link with a round trip of 350 ms, a relay beside the origins, and Chromium beside the edge. The edge reported 175 ms.

@@ -68,14 +68,15 @@ func (s *session) isRefused() bool { return s.playlist == nil && s.refusalStatus
 type knownEdges struct {
 	// router is the source of that channel's multivariant playlist.
 	router *Source
-	// sources begins with the edge that was in use.
-	sources []Source
+	// sources is in the session's order, in which a remote edge is last. activeIndex is that of the edge that was in use.
+	sources     []Source
+	activeIndex int
 }
 
 func (p *Player) recordEdges() {
 	if current := &p.current; current.multivariant != nil {
-		sources, first := current.multivariant.Rungs[0].Sources, current.failover.firstEdgeIndex
-		p.edges = knownEdges{router: current.source, sources: slices.Concat(sources[first:], sources[:first])}
+		sources := current.multivariant.Rungs[0].Sources
+		p.edges = knownEdges{router: current.source, sources: sources, activeIndex: current.failover.firstEdgeIndex}
 		if slices.ContainsFunc(sources, func(source Source) bool { return source.isOnCDN }) {
 			p.edges = knownEdges{} // Only the router knows another channel's URL on a CDN, and whether the edges have room.
 		}
@@ -93,6 +94,17 @@ func (e *knownEdges) locate(source *Source) (located []Source) {
 		located = append(located, Source{Server: edge.Server, Directory: prefix + channelPath, Name: source.Name})
 	}
 	return located
+}
+
+// selectEdgeIndex returns the index in sources of the edge to ask after attemptCount others. The one that was in use is first.
+func (e *knownEdges) selectEdgeIndex(attemptCount int) int {
+	switch {
+	case attemptCount == 0:
+		return e.activeIndex
+	case attemptCount <= e.activeIndex:
+		return attemptCount - 1
+	}
+	return attemptCount
 }
 
 // splitDirectory separates a proxy's path prefix from /t/{token}/live/{channel}/, in which the token is optional.

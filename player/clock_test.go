@@ -70,6 +70,6 @@ func TestViewerWhoJoinsDuringAnAbsenceKnowsThePresentDate(t *testing.T) {
 	s.runAt(s.now+15500*time.Millisecond, func() { s.changeChannel(nextURL) })
 	s.runAt(endTime, func() { s.endDeal(media.CueSoldOut) })
 	s.runAbsence(40)
-	require.Equal(t, []string{"1:sold-out"}, s.listCueReports())
-	assert.InDelta(t, (endTime + deadline).Seconds(), s.cueTimes["deal"][1].Seconds(), 0.05)
+	require.Equal(t, []string{"1:", "1:sold-out"}, s.listCueReports())
+	assert.InDelta(t, (endTime + deadline).Seconds(), s.cueTimes["deal"][2].Seconds(), 0.05)
 }

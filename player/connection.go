@@ -78,7 +78,7 @@ func (s *session) activate(now time.Duration, slot *connection) {
 		grace = handshakeRoundTripCount * s.roundTrip.minimum
 	}
 	s.failover.receiveTime, s.failover.progressTime = now+grace, now+grace
-	s.fetchResumeTime = 0
+	s.fetchResumeTime, s.pathway.latePartCount, s.arrivals.lastPartWait = 0, 0, 0
 	s.scheduleFailback(now, slot)
 }
 

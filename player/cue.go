@@ -14,7 +14,7 @@ const CueUnlisted = "unlisted"
 // cueEvent is the start of a revision, or its early end if it has an EndReason.
 type cueEvent struct {
 	Cue
-	// dueTime is when the event is reported although playback has not reached it. It is Never for the start of a cue.
+	// dueTime is when the event is reported although playback has not reached it.
 	dueTime time.Duration
 }
 
@@ -106,11 +106,9 @@ func (s *session) collectCues(now time.Duration, listed []Cue) {
 }
 
 func (s *session) addCueEvent(now time.Duration, cue Cue) {
-	event := cueEvent{cue, Never}
-	if liveDate := s.estimateLiveDate(now); cue.EndReason != "" || cue.Revision > 1 {
-		timeUntilStart := max(0, cue.StartDate.Sub(liveDate))
-		event.dueTime = now + timeUntilStart + convertSeconds(deadlineSeconds) - max(0, liveDate.Sub(event.getDate()))
-	}
+	event, liveDate := cueEvent{Cue: cue}, s.estimateLiveDate(now)
+	timeUntilStart := max(0, cue.StartDate.Sub(liveDate))
+	event.dueTime = now + timeUntilStart + convertSeconds(deadlineSeconds) - max(0, liveDate.Sub(event.getDate()))
 	s.pendingCues = append(s.pendingCues, event)
 }
 

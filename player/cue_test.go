@@ -106,6 +106,17 @@ func TestChangeOfACueIsReportedByTheDeadlineWhileThePictureStandsStill(t *testin
 	}
 }
 
+func TestCueThatStartsDuringAnAbsenceIsReportedByTheDeadline(t *testing.T) {
+	s := startSteadySession(t)
+	startTime := s.now + 5*time.Second
+	s.runAt(startTime, func() {
+		s.channel.cues = []media.Cue{{ID: "deal", Revision: 1, StartDate: s.channel.dateOrigin.Add(s.now), Duration: 8 * time.Second}}
+	})
+	s.runAbsence(16)
+	require.Equal(t, []string{"1:"}, s.listCueReports())
+	assert.InDelta(t, (startTime + deadline).Seconds(), s.cueTimes["deal"][0].Seconds(), 0.01)
+}
+
 func TestStopReportsTheEndsThatPlaybackHasNotReached(t *testing.T) {
 	s := startSessionWithDeal(t)
 	s.endDeal(media.CueSoldOut)

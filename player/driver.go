@@ -41,8 +41,8 @@ type Driver interface {
 	// ReportInterval reports media that has been displayed. Intervals are in order and never overlap; the time
 	// between two of them is a stall. They are reported at the first event after their end, or by Player.Stop.
 	ReportInterval(interval Interval)
-	// ReportCue is called when playback enters a revision of a cue, and again, with EndReason, at its early end. An
-	// update or an early end waits for playback only until the deadline, or until the player leaves the channel.
+	// ReportCue is called when playback enters a revision of a cue, and again, with EndReason, at its early end. Each
+	// waits for playback only until the deadline, and an early end only until the player leaves the channel.
 	ReportCue(cue Cue)
 }
 

@@ -77,14 +77,14 @@ func (s *session) adoptMultivariant(now time.Duration, slot *connection, multiva
 	}
 }
 
-// isOtherStream reports whether both playlists name a stream, and not the same one.
-func isOtherStream(a, b *Multivariant) bool {
+// isOtherStream reports whether next names a stream that previous does not. An edge's playlist names none, so its stream may be another.
+func isOtherStream(previous, next *Multivariant) bool {
 	findStream := func(m *Multivariant) string {
 		query, _ := url.ParseQuery(m.Rungs[0].Sources[0].Query) // A malformed parameter is absent.
 		return query.Get(hls.StreamParameter)
 	}
-	first, second := findStream(a), findStream(b)
-	return first != second && first != "" && second != ""
+	stream := findStream(next)
+	return stream != "" && stream != findStream(previous)
 }
 
 // restart joins the channel again. Another stream may have lower numbers, which the session would take for a stale edge's.

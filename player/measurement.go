@@ -11,6 +11,8 @@ type arrivals struct {
 	lastByteTime, lastCompletionTime time.Duration
 	// edgeWaitEnd is the last time at which the link was known to be idle because the edge had not sent the awaited part.
 	edgeWaitEnd time.Duration
+	// lastPartWait is the result of measureIdleWait for the last part.
+	lastPartWait time.Duration
 	// followsOutage reports that the response in progress was interrupted for longer than the deadline.
 	followsOutage bool
 	// recentThroughput is that of the last part alone. recentLinkRate leaves out the wait for its first byte, which
@@ -43,6 +45,7 @@ func (s *session) completeEntry(now time.Duration, transfer *entry, byteCount in
 		s.failover.contactCount = 0
 		s.fetchState.Transfer = s.describeTransfer(now, transfer)
 		s.addSample(&s.fetchState.Transfer)
+		s.arrivals.lastPartWait = s.measureIdleWait(now, transfer)
 		if transfer.firstByteTime > s.arrivals.lastCompletionTime+maxBackToBackTime {
 			s.sendClock.peakServerDelay = max(s.sendClock.peakServerDelay, min(s.measureUpstreamWait(now, transfer), maxServerDelay))
 		}
@@ -98,7 +101,12 @@ func (s *session) measureUpstreamWait(now time.Duration, transfer *entry) time.D
 	if transfer.hasHeaders {
 		now = transfer.firstByteTime
 	}
-	return min(max(0, now-s.predictDueTime(transfer)), upstreamWaitFactor*s.clock.upstreamDelay+s.pathway.polling.getAllowance())
+	return min(max(0, now-s.predictDueTime(transfer)), s.getAllowedPartWait())
+}
+
+// getAllowedPartWait returns the wait for a part that a far edge or a polling cache may cause.
+func (s *session) getAllowedPartWait() time.Duration {
+	return upstreamWaitFactor*s.clock.upstreamDelay + s.pathway.polling.getAllowance()
 }
 
 // describeTransfer returns what has been observed of an entry's response up to now.

@@ -86,7 +86,7 @@ func (s *session) finishMigration(now time.Duration, slot *connection, order int
 		isFinished = order > 0 && s.migration.leadPosition == s.playlist.Hint
 	}
 	if isFinished {
-		if s.migration.needsLead && s.pathway.isSlow {
+		if s.migration.needsLead && s.pathway.isSlow || s.pathway.hasLateParts() {
 			s.strategy.Selector = s.config.newStrategy(s.random).Selector // It has taken the CDN's delay for a queue on the link.
 		}
 		s.activate(now, slot)

@@ -22,6 +22,8 @@ const (
 	// A CDN is slow if a playlist is maxCDNLag later than the earliest ones, or if even those take maxCDNRoundTrip.
 	maxCDNLag       = 250 * time.Millisecond
 	maxCDNRoundTrip = 400 * time.Millisecond
+	// It is also slow if its parts are maxCDNLag later than its playlists, for minLatePartCount playlists in a row.
+	minLatePartCount = 5
 	// A cache answers its waiting viewers in turn, and adds no send time of its own. A playlist's lag on an idle link therefore counts
 	// as server delay up to maxCacheDelay.
 	maxCacheDelay = 100 * time.Millisecond
@@ -78,6 +80,7 @@ type pathwayState struct {
 	polling pollDetector
 	// isSlow describes the newest playlist.
 	isSlow             bool
+	latePartCount      int
 	comparisonCount    int
 	nextComparisonTime time.Duration
 
@@ -189,7 +192,7 @@ func (s *session) reviewPathway(now time.Duration, active *connection, lag, wait
 	state := &s.pathway
 	state.attemptCount, state.isSlow = 0, false
 	if !s.isOnCDN(active) {
-		state.advice.LeaveDuration, state.polling = 0, pollDetector{}
+		state.advice.LeaveDuration, state.polling, state.latePartCount = 0, pollDetector{}, 0
 		return
 	}
 	if interval := state.advice.ReportInterval; state.leaseEnd == 0 && interval > 0 {
@@ -198,6 +201,9 @@ func (s *session) reviewPathway(now time.Duration, active *connection, lag, wait
 	}
 	isLinkIdle := now-s.arrivals.lastByteTime > maxBackToBackTime
 	state.polling.addPlaylist(now, lag, waitTime)
+	if state.latePartCount++; s.measurePartWait(now) <= maxCDNLag {
+		state.latePartCount = 0
+	}
 	if clock := &s.sendClock; isLinkIdle || state.polling.isPolling {
 		cacheDelay := min(lag, maxCacheDelay, maxServerDelay-clock.serverDelay)
 		if state.polling.isPolling {
@@ -213,12 +219,39 @@ func (s *session) reviewPathway(now time.Duration, active *connection, lag, wait
 	case s.migration.startTime != 0 || s.findConnection(s.migration.connection) != nil:
 	case state.advice.LeaveDuration > 0:
 		s.migration = migration{preferredIndex: routerIndex, startTime: now + s.drawTime(state.advice.LeaveDuration)}
-	case state.isSlow && now >= state.nextComparisonTime:
+	case (state.isSlow || state.hasLateParts()) && now >= state.nextComparisonTime:
 		if now > state.nextComparisonTime+migrationInterval<<maxComparisonDoublingCount {
 			state.comparisonCount = 0
 		}
 		state.nextComparisonTime = now + migrationInterval<<min(state.comparisonCount, maxComparisonDoublingCount)
 		state.comparisonCount++
-		s.leaveEdge(now, true)
+		s.leaveEdge(now, !state.hasLateParts()) // Playlists cannot show which pathway has the earlier parts.
 	}
+}
+
+func (p *pathwayState) hasLateParts() bool { return p.latePartCount >= minLatePartCount }
+
+// measurePartWait returns how long the last part or the awaited one has been overdue on an idle link, beyond getAllowedPartWait.
+// It is 0 if playlists are late too.
+func (s *session) measurePartWait(now time.Duration) time.Duration {
+	if s.roundTrip.lastLag > maxCacheDelay {
+		return 0
+	}
+	wait := s.arrivals.lastPartWait
+	if index := s.findFirstOutstanding(); index < len(s.queue) {
+		wait = max(wait, s.measureIdleWait(now, &s.queue[index]))
+	}
+	return wait - s.getAllowedPartWait()
+}
+
+// measureIdleWait returns how late the first byte of a part is. It is 0 if that has waited behind another part.
+func (s *session) measureIdleWait(now time.Duration, transfer *entry) time.Duration {
+	firstByteTime := now
+	if transfer.hasHeaders {
+		firstByteTime = transfer.firstByteTime
+	}
+	if firstByteTime <= s.arrivals.lastCompletionTime+maxBackToBackTime {
+		return 0
+	}
+	return firstByteTime - max(s.clock.earliestArrival(&transfer.Part), transfer.requestTime+s.roundTrip.minimum)
 }

@@ -30,6 +30,7 @@ type cdnState struct {
 	errorExpiries map[string]time.Duration
 	// These apply to firstCDN. failureStatus, unless it is 0, answers its next playlist request.
 	delay, jitter   time.Duration
+	partDelay       time.Duration
 	isClosed, polls bool
 	failureStatus   int
 }
@@ -46,6 +47,9 @@ func (s *session) getCDNDelay(request player.Request) time.Duration {
 		// Another viewer's request for the same object is waiting at the edge.
 		if s.cdn.polls && rand.New(rand.NewPCG(uint64(request.ID), 1)).IntN(5) == 0 {
 			return 400 * time.Millisecond
+		}
+		if request.Kind == player.RequestPart {
+			return s.cdn.delay + s.cdn.partDelay
 		}
 		if s.cdn.jitter == 0 || request.Kind != player.RequestPlaylist {
 			return s.cdn.delay
@@ -103,6 +107,7 @@ func (s *session) formatCDNAdvice(request *heldRequest) string {
 func (s *session) changeCDN(draw indexDrawer) {
 	s.edges = drawValue(draw, "pathways", [2]string{firstCDN, secondCDN}, [2]string{firstCDN, primary}, [2]string{secondCDN, firstCDN})
 	s.cdn.delay, s.cdn.isClosed = drawValue(draw, "CDN delay", 0, 0, 600*time.Millisecond), drawValue(draw, "closed", false, false, true)
+	s.cdn.partDelay = drawValue(draw, "CDN part delay", 0, 0, 700*time.Millisecond)
 	s.cdn.polls = drawValue(draw, "CDN polls", false, true)
 	s.cdn.failureStatus = drawValue(draw, "CDN failure", 0, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusForbidden)
 	s.setFault(firstCDN, drawValue(draw, "CDN fault", faultNone, faultNone, faultPaused, faultKilled, faultCutOff, faultDraining))
@@ -214,6 +219,30 @@ func TestPlayerLeavesADeadOrSlowCDNWithinTwoSeconds(t *testing.T) {
 			}
 			s.requireReach(30*time.Second, 0)
 		}
+	}
+}
+
+func TestPlayerLeavesACDNThatDelaysOnlyPartsWithinTwoSeconds(t *testing.T) {
+	for _, delay := range []time.Duration{300, 400, 500, 1000, 3000, 20_000} {
+		for _, backupServer := range []string{secondCDN, backup} {
+			s := startCDNSession(t, 1, backupServer)
+			s.cdn.partDelay = delay * time.Millisecond
+			for checkTime := 2 * time.Second; checkTime < 30*time.Second; checkTime += time.Second {
+				s.runAt(s.now+checkTime, func() {
+					require.Equal(t, backupServer, s.getStatus().Server, "%v after a delay of %d ms", checkTime, delay)
+				})
+			}
+			s.requireReach(30*time.Second, 0)
+		}
+	}
+}
+
+func TestSlowLinkIsNoReasonToLeaveACDN(t *testing.T) {
+	for _, bandwidth := range []float64{800e3, 1.5e6, 3e6} {
+		s := startCDNSession(t, 1, backup)
+		s.bandwidth = bandwidth
+		s.runFor(time.Minute)
+		assert.Zero(t, countRequests(s, func(r player.Request) bool { return r.Kind == player.RequestPart && r.Source.Server == backup }), "%v bit/s", bandwidth)
 	}
 }
 

@@ -129,3 +129,18 @@ func TestPlayerWaitsAtTheRemoteEdgeWhileTheChannelLeavesItsRegion(t *testing.T) 
 		}
 	}
 }
+
+func TestPlayerReturnsToItsRegionAfterASwipeOnARemoteEdge(t *testing.T) {
+	s := startRegionalSession(t, 0, false, 80*time.Millisecond)
+	s.isWatchedOnEdges = true
+	s.setFault(primary, faultKilled)
+	s.setFault(backup, faultKilled)
+	s.runFor(10 * time.Second)
+	s.changeChannel(nextURL)
+	s.runFor(2 * time.Second)
+	s.requireReach(10*time.Second, 0)
+	require.Equal(t, remote, s.getStatus().Server)
+	s.clearFaults()
+	s.runFor(time.Minute)
+	assert.NotEqual(t, remote, s.getStatus().Server)
+}

@@ -61,11 +61,11 @@ func (s *session) requestPlaylists(now time.Duration) {
 
 // isListingAhead reports that the link is busy with parts that are already listed. Playlists would take 8% of the
 // lowest rung's bytes from them. A gap part that is being tried on another rung does not count: the cursor waits
-// behind it, and only a newer playlist can show that the segment has expired.
+// behind it, and only a newer playlist can show that the segment has expired. Nor do parts that a CDN holds back.
 func (s *session) isListingAhead(now time.Duration, slot *connection) bool {
 	return s.strategy.FetchMode == FetchPipelined && slot.id == s.failover.active && now < s.playlistRequestTime+maxReloadPause &&
 		s.cursor.position.IsBefore(s.playlist.Hint) && s.findFirstOutstanding() < len(s.queue) &&
-		!s.queue[len(s.queue)-1].IsGap
+		!s.queue[len(s.queue)-1].IsGap && (!s.isOnCDN(slot) || s.measurePartWait(now) <= maxCacheDelay)
 }
 
 // ensureListing sends a playlist request ahead of the request for an unlisted part that already exists, unless one

@@ -61,8 +61,8 @@ func (r *route) isFor(source *Source) bool {
 
 func (p *Player) startRoute(now time.Duration, source *Source, mayStay bool) {
 	p.route.source, p.route.expiryTime = source, now+p.current.addJitter(routeLifetime)
-	if edges := p.edges.locate(source); mayStay && edges != nil && p.findOpenConnection(edges[0].Server) != 0 {
-		p.startStep(now, stepWatched, edges[0].addQuery(watchedQuery))
+	if edges := p.edges.locate(source); mayStay && edges != nil && p.findOpenConnection(edges[p.edges.activeIndex].Server) != 0 {
+		p.startStep(now, stepWatched, edges[p.edges.activeIndex].addQuery(watchedQuery))
 	} else {
 		p.askRouter(now, mayStay)
 	}
@@ -71,7 +71,7 @@ func (p *Player) startRoute(now time.Duration, source *Source, mayStay bool) {
 func (p *Player) askRouter(now time.Duration, mayStay bool) {
 	target := p.route.source
 	if edges := p.edges.locate(target); mayStay && edges != nil {
-		target = target.addQuery("from=" + url.QueryEscape(edges[0].Server))
+		target = target.addQuery("from=" + url.QueryEscape(edges[p.edges.activeIndex].Server))
 	}
 	p.needsRouter = true
 	p.startStep(now, stepRouter, target)
@@ -96,7 +96,7 @@ func (p *Player) failStep(now time.Duration, isFinal bool) {
 		p.askRouter(now, true)
 	case r.step != stepConnect && r.isAwaited && !isFinal && r.fallbackCount < len(edges):
 		r.fallbackCount++
-		p.startStep(now, stepFallback, &edges[r.fallbackCount-1])
+		p.startStep(now, stepFallback, &edges[p.edges.selectEdgeIndex(r.fallbackCount-1)])
 	default:
 		if !isFinal && !r.isAwaited {
 			r.retryDelay = min(max(minRouteRetryDelay, routeRetryFactor*r.retryDelay), routeLifetime)
@@ -171,14 +171,17 @@ func (p *Player) adoptRoute(now time.Duration) {
 	s.adoptLadder(found.multivariant.Rungs)
 	s.multivariant = found.multivariant
 	if edges := p.edges.locate(found.source); found.isFromEdge && edges != nil {
-		edges = edges[max(0, found.fallbackCount-1):]
+		// The edge that has answered becomes the primary, unless it is remote. The player then has to return from it.
+		if s.failover.firstEdgeIndex = p.edges.selectEdgeIndex(max(0, found.fallbackCount-1)); s.failover.firstEdgeIndex == 1 {
+			edges[0], edges[1], s.failover.firstEdgeIndex = edges[1], edges[0], 0
+		}
 		for index := range edges {
 			edges[index].Query = found.multivariant.Rungs[0].Sources[0].Query
 		}
 		s.multivariant = found.multivariant.replaceEdges(edges)
 	}
-	if !s.reuseConnection(now, 0) {
-		s.connect(now, 0)
+	if !s.reuseConnection(now, s.failover.firstEdgeIndex) {
+		s.connect(now, s.failover.firstEdgeIndex)
 	}
 }
 

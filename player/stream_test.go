@@ -30,8 +30,17 @@ func TestEndedStreamSendsThePlayerToTheRouterAtOnce(t *testing.T) {
 }
 
 func TestPlayerFollowsARecoveryToLowerSequenceNumbers(t *testing.T) {
+	checkRecoveryToLowerNumbers(t, "?stream=1")
+}
+
+// An edge's playlist, which a swipe without a router uses, names no stream.
+func TestPlayerWithoutAStreamIDFollowsARecovery(t *testing.T) {
+	checkRecoveryToLowerNumbers(t, "")
+}
+
+func checkRecoveryToLowerNumbers(t *testing.T, streamQuery string) {
 	s := newSession(t, "")
-	s.streamQuery = "?stream=1"
+	s.streamQuery = streamQuery
 	s.runFor(5 * time.Second)
 	for _, server := range []string{primary, backup, router} {
 		s.setFault(server, faultKilled)

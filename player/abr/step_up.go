@@ -39,6 +39,7 @@ func (c *stepUpCredit) updatePenalty(lag, elapsed float64) {
 // update adds elapsed seconds on rung, in which the link had usableThroughput and could have carried safeRung. It
 // reports whether to step up to safeRung.
 func (c *stepUpCredit) update(bitrates []float64, rung, safeRung int, usableThroughput, elapsed float64) (isDue bool) {
+	clear(c.credits[len(bitrates):]) // The ladder may have become shorter.
 	for candidate, bitrate := range bitrates {
 		if candidate <= rung || candidate > safeRung {
 			c.credits[candidate] = 0

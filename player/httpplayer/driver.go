@@ -76,7 +76,7 @@ func (d *driver) Send(request player.Request) {
 	opened := d.connections[request.Connection]
 	ctx, cancel := context.WithCancel(opened.ctx)
 	d.cancels[request.ID] = cancel
-	url := request.Source.Server + d.access.applyToken(string(request.AppendPath(nil)), request.Source.Directory)
+	url := request.Source.Server + d.access.formatPath(request)
 	d.tasks.Go(func() {
 		defer cancel()
 		if err := d.download(ctx, opened.client, request, url); err != nil {

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"vaselka/player"
 )
 
 var (
@@ -35,6 +37,15 @@ type channelAccess struct {
 func newChannelAccess(playlistURL string) channelAccess {
 	location, _ := url.Parse(playlistURL)
 	return channelAccess{channelName: path.Base(path.Dir(location.EscapedPath()))}
+}
+
+// formatPath returns the path and query of request. A prefetch keeps its own token, because its channel may have the same name at another service.
+func (a channelAccess) formatPath(request player.Request) string {
+	requestPath := string(request.AppendPath(nil))
+	if request.IsPrefetch {
+		return requestPath
+	}
+	return a.applyToken(requestPath, request.Source.Directory)
 }
 
 // applyToken returns a request's path with the token. directory is the path's prefix. A CDN's path has a signature

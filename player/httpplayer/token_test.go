@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"vaselka/player"
 )
 
 func TestTokenReplacesOnlyThatOfTheCurrentChannel(t *testing.T) {
@@ -18,4 +20,10 @@ func TestTokenReplacesOnlyThatOfTheCurrentChannel(t *testing.T) {
 	} {
 		assert.Equal(t, expected+"240p.m3u8?a=1", access.applyToken(directory+"240p.m3u8?a=1", directory))
 	}
+}
+
+func TestPrefetchKeepsItsOwnToken(t *testing.T) {
+	access := channelAccess{channelName: "shop", token: "current"}
+	source := &player.Source{Server: "https://other.example", Directory: "/t/other/live/shop/", Name: "index"}
+	assert.Contains(t, access.formatPath(player.Request{Kind: player.RequestMultivariant, Source: source, IsPrefetch: true}), "/t/other/")
 }

@@ -19,7 +19,7 @@ export function isSameSource(a?: Source, b?: Source): boolean {
 export function recordEdges(player: PlayerState): void {
   if (!player.current?.multivariant.edges.length) return;
   const { source, multivariant: { edges }, failover: { firstEdgeIndex } } = player.current;
-  player.edges = { router: source, sources: [...edges.slice(firstEdgeIndex), ...edges.slice(0, firstEdgeIndex)] };
+  player.edges = { router: source, sources: edges, activeIndex: firstEdgeIndex };
   // Only the router knows another channel's URL on a CDN, and whether the edges have room.
   if (edges.some((edge) => isCDNPath(edge.directory))) player.edges = undefined;
 }
@@ -29,6 +29,12 @@ export function locateOnEdges({ edges }: PlayerState, source: Source): Source[] 
   if (!edges || formatService(edges.router) !== formatService(source)) return [];
   const channelPath = source.directory.slice(getPrefix(source).length);
   return edges.sources.map((edge) => ({ server: edge.server, directory: getPrefix(edge) + channelPath, query: "" }));
+}
+
+/** Returns the index of the known edge to ask after attemptCount others. The one that was in use is first. */
+export function selectEdgeIndex({ edges }: PlayerState, attemptCount = 0): number {
+  const activeIndex = edges?.activeIndex ?? 0;
+  return !attemptCount ? activeIndex : attemptCount <= activeIndex ? attemptCount - 1 : attemptCount;
 }
 
 /** Returns a proxy's path prefix, which precedes the token and the channel. */

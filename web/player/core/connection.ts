@@ -29,7 +29,7 @@ export function activateConnection(session: Session, now: Duration, connection: 
   // A slow handshake may mean a long round trip, which the first response needs too.
   const grace = connection.isReached ? Math.min(now - connection.openTime, maxHandshakeGrace) : handshakeRoundTripCount * session.roundTrip.minimum;
   failover.receiveTime = failover.progressTime = now + grace;
-  session.fetchResumeTime = 0;
+  session.fetchResumeTime = session.pathway.latePartCount = session.arrivals.lastPartWait = 0;
   scheduleFailback(session, now, connection);
 }
 

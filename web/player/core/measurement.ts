@@ -1,6 +1,6 @@
 // Turns the progress of responses into samples, and describes the session to the rung selector.
 
-import { pollPeriod } from "./cache-polling.js";
+import { maxCacheDelay, pollPeriod } from "./cache-polling.js";
 import { type FetchState, findHighestRung } from "./abr/prediction.js";
 import { measureBodyRate, measureService, type Sample } from "./estimator.js";
 import { deadline } from "./latency.js";
@@ -32,6 +32,7 @@ export function completeEntry(session: Session, now: Duration, entry: Entry, byt
     session.failover.contactCount = 0;
     addSample(session, describeTransfer(session, now, entry));
     const { sendClock, arrivals } = session;
+    arrivals.lastPartWait = measureIdleWait(session, now, entry);
     if ((entry.firstByteTime ?? now) > arrivals.lastCompletionTime + maxBackToBackTime) {
       sendClock.peakServerDelay = Math.max(sendClock.peakServerDelay, Math.min(measureUpstreamWait(session, now, entry), maxServerDelay));
     }
@@ -78,7 +79,26 @@ export function recordEdgeAnswer({ arrivals, roundTrip }: Session, now: Duration
 
 function measureUpstreamWait(session: Session, now: Duration, entry: Entry): Duration {
   const wait = (entry.firstByteTime ?? now) - predictDueTime(session, entry);
-  return Math.min(Math.max(0, wait), upstreamWaitFactor * session.clock.upstreamDelay + (session.pathway.polling.isPolling ? pollPeriod : 0));
+  return Math.min(Math.max(0, wait), getAllowedPartWait(session));
+}
+
+/** Returns the wait for a part that a far edge or a polling cache may cause. */
+function getAllowedPartWait({ clock, pathway }: Session): Duration {
+  return upstreamWaitFactor * clock.upstreamDelay + (pathway.polling.isPolling ? pollPeriod : 0);
+}
+
+/** Returns how long the last part or the awaited one has been overdue on an idle link, beyond getAllowedPartWait. It is 0 if playlists are late too. */
+export function measurePartWait(session: Session, now: Duration): Duration {
+  if (session.roundTrip.lastLag > maxCacheDelay) return 0;
+  const awaited = findFirstOutstanding(session);
+  return Math.max(session.arrivals.lastPartWait, awaited ? measureIdleWait(session, now, awaited) : -Infinity) - getAllowedPartWait(session);
+}
+
+/** Returns how late the first byte of a part is. It is 0 if that has waited behind another part. */
+function measureIdleWait({ arrivals, clock, roundTrip }: Session, now: Duration, entry: Entry): Duration {
+  const { firstByteTime = now } = entry;
+  if (firstByteTime <= arrivals.lastCompletionTime + maxBackToBackTime) return 0;
+  return firstByteTime - Math.max(clock.getEarliestArrival(entry.part), entry.requestTime + roundTrip.minimum);
 }
 
 /** Returns what has been observed of an entry's response up to now. */

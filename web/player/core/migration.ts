@@ -4,6 +4,7 @@
 import { RungSelector } from "./abr/selector.js";
 import { activateConnection, addJitter, closeConnection, findConnection, migrationInterval } from "./connection.js";
 import { endFailover, nearEdgeCount, openConnection, recordEdgeFailure, staleTimeout } from "./failover.js";
+import { hasLateParts } from "./pathway.js";
 import { type Connection, Migration, routerIndex, type Session } from "./state.js";
 import { type Duration, millisecond, second } from "./time.js";
 
@@ -55,7 +56,7 @@ export function finishMigration(session: Session, now: Duration, connection: Con
   const hint = session.playlist?.hint ?? 0;
   if (migration.needsLead ? order > 0 && migration.leadPosition === hint : order >= 0) {
     // The selector has taken the CDN's delay for a queue on the link.
-    if (migration.needsLead && session.pathway.isSlow) session.strategy.selector = new RungSelector(session.player.getRandom);
+    if ((migration.needsLead && session.pathway.isSlow) || hasLateParts(session)) session.strategy.selector = new RungSelector(session.player.getRandom);
     activateConnection(session, now, connection);
     endFailover(session, now, connection);
     return true;

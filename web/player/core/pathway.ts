@@ -5,6 +5,7 @@ import { findConnection, migrationInterval } from "./connection.js";
 import type { CoreRequest } from "./driver.js";
 import type { Refusal } from "./events.js";
 import { parseTimingMetric } from "./fields.js";
+import { measurePartWait } from "./measurement.js";
 import { leaveEdge } from "./migration.js";
 import { findPart, type Playlist } from "./playlist.js";
 import type { Position } from "./position.js";
@@ -21,6 +22,8 @@ const attemptDelay = 50 * millisecond;
 const maxSkippedPartCount = 9;
 /** A CDN is also slow if even its earliest playlists take this long. */
 const maxCDNRoundTrip = 400 * millisecond;
+/** It is also slow if its parts are maxCDNLag later than its playlists, for this many playlists in a row. */
+const minLatePartCount = 5;
 const maxComparisonDoublingCount = 4;
 /** How long before the end of its lease a player may send the next report. */
 const reportLead = 1500 * millisecond;
@@ -114,7 +117,7 @@ export function reviewPathway(session: Session, now: Duration, active: Connectio
   pathway.attemptCount = 0;
   pathway.isSlow = false;
   if (!isOnCDN(session, active)) {
-    pathway.leaveDuration = 0;
+    pathway.leaveDuration = pathway.latePartCount = 0;
     pathway.polling = new PollDetector();
     return;
   }
@@ -125,6 +128,7 @@ export function reviewPathway(session: Session, now: Duration, active: Connectio
   }
   const isLinkIdle = now - session.arrivals.lastByteTime > maxBackToBackTime;
   pathway.polling.addPlaylist(now, lag, waitTime);
+  pathway.latePartCount = measurePartWait(session, now) > maxCDNLag ? pathway.latePartCount + 1 : 0;
   const { isPolling } = pathway.polling;
   if (isLinkIdle || isPolling) {
     const cacheDelay = isPolling ? Math.min(lag, pollPeriod) : Math.min(lag, maxCacheDelay, maxServerDelay - sendClock.serverDelay);
@@ -137,9 +141,13 @@ export function reviewPathway(session: Session, now: Duration, active: Connectio
   if (migration.startTime || findConnection(session, migration.connection)) return;
   if (pathway.leaveDuration) {
     session.migration = new Migration(routerIndex, now + drawTime(session, pathway.leaveDuration));
-  } else if (pathway.isSlow && now >= pathway.nextComparisonTime) {
+  } else if ((pathway.isSlow || hasLateParts(session)) && now >= pathway.nextComparisonTime) {
     if (now > pathway.nextComparisonTime + migrationInterval * 2 ** maxComparisonDoublingCount) pathway.comparisonCount = 0;
     pathway.nextComparisonTime = now + migrationInterval * 2 ** Math.min(pathway.comparisonCount++, maxComparisonDoublingCount);
-    leaveEdge(session, active, now, true);
+    leaveEdge(session, active, now, !hasLateParts(session)); // Playlists cannot show which pathway has the earlier parts.
   }
+}
+
+export function hasLateParts({ pathway }: Session): boolean {
+  return pathway.latePartCount >= minLatePartCount;
 }

@@ -1,14 +1,15 @@
 // Requests playlists, and adopts those that arrive.
 
+import { maxCacheDelay } from "./cache-polling.js";
 import { activateConnection, refusalDelay } from "./connection.js";
 import { retainRevisions } from "./cue.js";
 import { endFailover } from "./failover.js";
 import { maxLookahead } from "./fetch.js";
 import { detectLadderChange, refreshLadder } from "./ladder.js";
-import { recordEdgeAnswer } from "./measurement.js";
+import { measurePartWait, recordEdgeAnswer } from "./measurement.js";
 import { appendNextPart, type NextPart } from "./next-part.js";
 import { finishMigration, reviewEdge } from "./migration.js";
-import { reviewPathway } from "./pathway.js";
+import { isOnCDN, reviewPathway } from "./pathway.js";
 import { findStartSegment, updateDeadlineExtension } from "./playback.js";
 import { findPart, isListed, type Playlist } from "./playlist.js";
 import { getSequence } from "./position.js";
@@ -45,11 +46,11 @@ export function requestPlaylists(session: Session, now: Duration): void {
 
 /**
  * Reports that the link is busy with parts that are already listed, from which playlists would take bytes. A gap part
- * that is being tried on another rung does not count, because only a newer playlist can show that it has expired.
+ * that is being tried on another rung does not count, because only a newer playlist can show that it has expired. Nor do parts that a CDN holds back.
  */
 function isListingAhead(session: Session, now: Duration, connection: Connection): boolean {
   const { active, cursor, playlist, queue } = session;
-  if (now >= session.playlistRequestTime + maxReloadPause) return false;
+  if (now >= session.playlistRequestTime + maxReloadPause || (isOnCDN(session, connection) && measurePartWait(session, now) > maxCacheDelay)) return false;
   return connection === active && cursor.position < (playlist?.hint ?? 0) && Boolean(findFirstOutstanding(session)) && !queue.at(-1)?.part.isGap;
 }
 

@@ -1,6 +1,6 @@
 // Searches for the edges of a channel to which the viewer has changed, or probably will.
 
-import { addQuery, locateOnEdges, recordEdges, swipeQuery } from "./channel.js";
+import { addQuery, locateOnEdges, recordEdges, selectEdgeIndex, swipeQuery } from "./channel.js";
 import { addJitter, handshakeRoundTripCount } from "./connection.js";
 import { handshakeTimeout, openConnection, reuseConnection, silenceTimeout } from "./failover.js";
 import { adoptLadder } from "./ladder.js";
@@ -26,7 +26,7 @@ export function startRoute(session: Session, now: Duration, source: Source, isAw
     source, isAwaited, step: "finished", stepTime: now, target: source, connection: 0, request: 0, fallbackCount: 0, isFromEdge: false,
     expiryTime: now + addJitter(session, routeLifetime), retryDelay,
   };
-  const [edge] = mayStay ? locateOnEdges(player, source) : [];
+  const edge = mayStay ? locateOnEdges(player, source)[selectEdgeIndex(player)] : undefined;
   if (edge && findOpenConnection(player, edge.server)) startStep(session, now, route, "watched", addQuery(edge, watchedQuery));
   else askRouter(session, now, route, edge);
 }
@@ -50,13 +50,13 @@ function finishRoute(route: Route): void {
 /** Follows a request without a multivariant playlist. If isFinal, its repetition would have the same answer. */
 export function failStep(session: Session, now: Duration, route: Route, isFinal: boolean): void {
   const edges = locateOnEdges(session.player, route.source);
-  if (route.step === "watched") return askRouter(session, now, route, edges[0]);
+  if (route.step === "watched") return askRouter(session, now, route, edges[selectEdgeIndex(session.player)]);
   if (!isFinal && !route.isAwaited) {
     route.retryDelay = Math.min(Math.max(minRetryDelay, retryFactor * route.retryDelay), routeLifetime);
     route.expiryTime = now + addJitter(session, route.retryDelay);
   }
   if (route.step === "connect" || !route.isAwaited || isFinal || route.fallbackCount >= edges.length) return finishRoute(route);
-  startStep(session, now, route, "fallback", edges[route.fallbackCount++]);
+  startStep(session, now, route, "fallback", edges[selectEdgeIndex(session.player, route.fallbackCount++)]);
 }
 
 export function handleRouteResponse(session: Session, now: Duration, route: Route, multivariant: Multivariant): void {
@@ -120,10 +120,14 @@ function adoptRoute(session: Session, now: Duration, { source, multivariant, isF
   clearRoute(session.player);
   if (!multivariant) return;
   adoptLadder(session, multivariant);
-  const edges = isFromEdge ? locateOnEdges(session.player, source).slice(Math.max(0, fallbackCount - 1)) : [];
+  const edges = isFromEdge ? locateOnEdges(session.player, source) : [];
+  // The edge that has answered becomes the primary, unless it is remote. The player then has to return from it.
+  let edgeIndex = edges.length && selectEdgeIndex(session.player, Math.max(0, fallbackCount - 1));
+  if (edgeIndex === 1) [edges[0], edges[1], edgeIndex] = [edges[1], edges[0], 0];
+  session.failover.firstEdgeIndex = edgeIndex;
   const { query } = multivariant.edges[0];
   session.multivariant = edges.length ? { ...multivariant, edges: edges.map((edge) => ({ ...edge, query })) } : multivariant;
-  if (!reuseConnection(session, now, 0)) openConnection(session, now, 0);
+  if (!reuseConnection(session, now, edgeIndex)) openConnection(session, now, edgeIndex);
 }
 
 function cancelStep(player: PlayerState): void {

@@ -176,6 +176,7 @@ export class Pathway {
   polling = new PollDetector();
   /** Describes the newest playlist. */
   isSlow = false;
+  latePartCount = 0;
   comparisonCount = 0;
   nextComparisonTime: Duration = 0;
   /** When the next report is due, or 0. The edge counts the viewer until then, if hasLease. */
@@ -217,8 +218,8 @@ export class PlayerState {
   /** The channel that the viewer will probably watch next. */
   nextSource?: Source;
   route?: Route;
-  /** Those of the last channel that had any, from the one that was in use, and that channel's source. */
-  edges?: { router: Source; sources: Source[] };
+  /** Those of the last channel that had any, with a remote edge last; the index of the one that was in use; and that channel's source. */
+  edges?: { router: Source; sources: Source[]; activeIndex: number };
   idleConnections: IdleConnection[] = [];
   /** Keeps the router's connection for a viewer whose channels have not all been on its edge. */
   needsRouter = false;
@@ -248,7 +249,7 @@ export class Session {
   refusalStatus = 0;
   roundTrip = new RoundTripEstimator();
   /** Describes the last part. recentLinkRate leaves out the wait for its first byte, which may be a long round trip. recordEdgeAnswer sets edgeWaitEnd. */
-  arrivals = { lastByteTime: 0, lastCompletionTime: 0, edgeWaitEnd: 0, followsOutage: false, recentThroughput: 0, recentLinkRate: 0 };
+  arrivals = { lastByteTime: 0, lastCompletionTime: 0, lastPartWait: 0, edgeWaitEnd: 0, followsOutage: false, recentThroughput: 0, recentLinkRate: 0 };
 
   /** Both lists are empty until the router has answered. */
   multivariant: Multivariant = { rungs: [], edges: [] };

@@ -244,6 +244,7 @@ func (w *watcher) HandleEnd(id player.RequestID, document viewer.Document) {
 	case player.RequestPlaylist:
 		w.player.HandleSendTime(id, document.SendTime)
 		w.player.HandleUpstreamDelay(id, document.UpstreamDelay)
+		w.player.HandleCDNAdvice(id, document.CDNAdvice)
 		w.player.HandleBitrateCeiling(id, document.BitrateCeiling)
 		w.player.HandlePlaylist(w.time(), id, document.Playlist)
 	default:
