@@ -3,6 +3,16 @@
 
 const playbackPath = "/live/";
 
+/**
+ * A CDN's cache key has the whole query, so a viewer's CMCD would make every request a miss.
+ * @param {string} url
+ */
+function removeCMCDOnCDN(url) {
+  const [path, query = ""] = url.split("?");
+  const sharedQuery = query.split("&").filter((parameter) => !parameter.startsWith("CMCD=")).join("&");
+  return /\/cdn\/[^?]*\/live\//.test(path) ? path + (sharedQuery && `?${sharedQuery}`) : url;
+}
+
 export class EdgeList {
   /** The current edge first. Each entry is what precedes playbackPath in the edge's URLs. @type {string[]} */
   #baseURLs = [];
@@ -33,7 +43,7 @@ export class EdgeList {
    * @returns {string} The same resource on the current edge.
    */
   resolveURL(url) {
-    return this.#baseURLs.length > 0 ? this.#baseURLs[0] + url.slice(url.indexOf(playbackPath)) : url;
+    return this.#baseURLs.length > 0 ? removeCMCDOnCDN(this.#baseURLs[0] + url.slice(url.indexOf(playbackPath))) : url;
   }
 
   /**
