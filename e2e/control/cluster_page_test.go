@@ -188,3 +188,24 @@ func TestClusterPageAndMetricsShowALostRegion(t *testing.T) {
 		return strings.Contains(text, `region_reporting_nodes{region="region-3"} 0`) && strings.Contains(text, `region_reporting_nodes{region="region-1"} 5`)
 	})
 }
+
+func TestClusterPageShowsADrainedRegion(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{
+		RegionCount: 2, NodeCounts: map[topology.Role]int{topology.RoleOrigin: 2, topology.RoleRelay: 0, topology.RoleEdge: 1},
+	})
+	page := openClusterPage(t, cluster, cluster.AdminToken)
+	harness.WaitForScript(t, page, `/region-2\s+Up/.test(regions.innerText)`)
+	harness.RunVaselka(t, "region", "drain", "region-2", "--admin-url", cluster.AdminURL, "--admin-token-file", harness.WriteTemporaryFile(t, "token", cluster.AdminToken))
+	harness.WaitForScript(t, page, `/region-1\s+Up[^]*region-2\s+Drained/.test(regions.innerText)`)
+}
+
+func TestClusterPageShowsThatNoArchiverIsUp(t *testing.T) {
+	t.Parallel()
+	archiveURL := "file://" + t.TempDir()
+	cluster := harness.StartCluster(t, launcher.Config{
+		NodeCounts:    map[topology.Role]int{topology.RoleControl: 1},
+		ConfigureNode: func(node *launcher.NodeConfig) { node.Environment = []string{"VASELKA_ARCHIVE_URL=" + archiveURL} },
+	})
+	harness.WaitForText(t, openClusterPage(t, cluster, cluster.AdminToken), "missing-roles", "No archiver node is up")
+}

@@ -5,13 +5,14 @@
 /** @typedef {{protocol: string, transcoded: boolean, source_delay_seconds: number, source_delay_measured: boolean}} Ingest */
 /** @typedef {{name: string, role: string, parent?: string, viewer_count?: number, stale?: boolean, writer?: Writer, ingest?: Ingest}} TreeNode */
 /**
- * @typedef {{name: string, live: boolean, region?: string, state: string, writer: string, stores: string[], health: Health, viewer_count: number,
+ * @typedef {{name: string, live: boolean, suspended?: boolean, region?: string, state: string, writer: string, stores: string[], health: Health, viewer_count: number,
  *   unstarted_viewer_count: number, deal_reach?: number, ladder?: {name: string}[], tree?: TreeNode[]}} Channel
  */
 /**
  * @typedef {{name: string, role: string, region?: string, zone: string, url?: string, tls_url?: string, state: "up" | "draining" | "unreachable" | "down",
  *   reporting: boolean, cpu_cores: number, channel_count: number, viewer_count: number, viewer_capacity: number}} ClusterNode
  */
+/** @typedef {{name: string, drained: boolean, node_count: number}} Region */
 
 const requestTimeoutMs = 5000;
 

@@ -14,8 +14,9 @@ export const compareChannels = (a, b) =>
   healthOrder.indexOf(a.health.state) - healthOrder.indexOf(b.health.state) || b.viewer_count - a.viewer_count;
 
 /** @param {Channel} channel */
-function createHealthBadge({ state, health }) {
-  const badge = createElement("span", `badge ${health.state}`, state === "away" && health.state === "host" ? "Host away" : healthLabels[health.state]);
+function createHealthBadge({ state, health, suspended }) {
+  const label = suspended && health.state === "offline" ? "Suspended" : state === "away" && health.state === "host" ? "Host away" : healthLabels[health.state];
+  const badge = createElement("span", `badge ${health.state}`, label);
   badge.title = health.reason ?? "";
   return badge;
 }
@@ -42,6 +43,7 @@ export function renderChannels(channels, filterText, selectedName) {
     return row;
   }));
   let note = matches.length > maxRowCount ? `The first ${maxRowCount} of ${formatCount(matches.length, "channel")}, problems first.` : "";
+  if (matches.length === 0) note = "No channel matches the filter.";
   if (channels.length === 0) note = "There are no channels. “vaselka channel create NAME” adds one.";
   setText("channel-note", note);
 }

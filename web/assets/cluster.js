@@ -3,10 +3,10 @@
 import { fetchJSON, sendRequest, TokenError } from "./admin-api.js";
 import { compareChannels, healthLabels, renderChannels, renderDetail } from "./channels.js";
 import { createElement, getElement, setText, updateChildren } from "./dom.js";
-import { hasFailed, renderNodes } from "./nodes.js";
+import { hasFailed, isRoleUp, renderNodes } from "./nodes.js";
 import { renderRegions } from "./regions.js";
 
-/** @import { Channel, ClusterNode, Health } from "./admin-api.js" */
+/** @import { Channel, ClusterNode, Health, Region } from "./admin-api.js" */
 
 const pollIntervalMs = 1000;
 
@@ -19,6 +19,9 @@ let listedChannels = [];
 let pollCount = 0;
 /** The newest poll that has set what the page shows. */
 let renderedPollNumber = 0;
+/** The cluster records. It is undefined until an archiver or the archive's API has shown that. @type {boolean | undefined} */
+let hasArchive;
+let isDetectingArchive = false;
 
 /**
  * @param {Channel[]} channels
@@ -56,24 +59,40 @@ function renderChannelList() {
   renderChannels(listedChannels, filterInput.value, selectedName);
 }
 
+/**
+ * The request may wait for a store, so no poll waits for it.
+ * @param {ClusterNode[]} nodes
+ */
+function detectArchive(nodes) {
+  if (isRoleUp(nodes, "archiver")) return void (hasArchive = true);
+  if (hasArchive === false || isDetectingArchive) return;
+  isDetectingArchive = true;
+  // A control node without --archive-url answers 409, and one whose store fails a 5xx.
+  sendRequest("GET", "/v1/archive/channels?limit=1").then(({ ok, status }) => (hasArchive = status === 409 ? false : ok || status >= 500 || hasArchive), console.warn)
+    .finally(() => (isDetectingArchive = false));
+}
+
 async function fetchCluster() {
   /** @type {[{channels: Channel[]}, {nodes: ClusterNode[], current: boolean}]} */
   const [{ channels }, { nodes, current }] = await Promise.all([fetchJSON("/v1/channels"), fetchJSON("/v1/nodes")]);
+  detectArchive(nodes);
+  /** @type {Region[]} */
+  const regions = nodes.some((node) => node.region) ? (await fetchJSON("/v1/regions")).regions : [];
   channels.sort(compareChannels);
   selectedName ||= channels[0]?.name ?? "";
   /** @type {Channel | undefined} */
   const selectedChannel = selectedName ? await fetchJSON(`/v1/channels/${selectedName}`) : undefined;
-  return { channels, nodes, current, selectedChannel };
+  return { channels, nodes, regions, current, selectedChannel };
 }
 
 /** @param {Awaited<ReturnType<fetchCluster>>} cluster */
-function renderCluster({ channels, nodes, current, selectedChannel }) {
+function renderCluster({ channels, nodes, regions, current, selectedChannel }) {
   renderSummary(channels, nodes);
   listedChannels = channels;
   renderChannelList();
   renderDetail(selectedChannel, nodes);
-  renderNodes(nodes);
-  renderRegions(channels, nodes);
+  renderNodes(nodes, Boolean(hasArchive));
+  renderRegions(channels, nodes, regions);
   renderConnection(current ? "ok" : "cluster", current ? "etcd available" : "etcd unavailable");
   Object.assign(getElement("content"), { className: "", hidden: false });
 }

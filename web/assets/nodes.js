@@ -13,11 +13,23 @@ const roleConsequences = {
   origin: "no channel can be live",
   edge: "no viewer can play",
   router: "no viewer can join",
+  archiver: "no show is being recorded",
 };
 
-/** @param {ClusterNode[]} nodes */
-function describeMissingRoles(nodes) {
-  return Object.entries(roleConsequences).filter(([role]) => !nodes.some((node) => node.role === role && node.state === "up"))
+/**
+ * @param {ClusterNode[]} nodes
+ * @param {string} role
+ */
+export function isRoleUp(nodes, role) {
+  return nodes.some((node) => node.role === role && node.state === "up");
+}
+
+/**
+ * @param {ClusterNode[]} nodes
+ * @param {boolean} hasArchive
+ */
+function describeMissingRoles(nodes, hasArchive) {
+  return Object.entries(roleConsequences).filter(([role]) => !isRoleUp(nodes, role) && (role !== "archiver" || hasArchive))
     .map(([role, consequence]) => `No ${role} node is up, so ${consequence}.`);
 }
 
@@ -52,9 +64,12 @@ function createFailedNodeTile(node) {
   return tile;
 }
 
-/** @param {ClusterNode[]} nodes */
-export function renderNodes(nodes) {
-  const missingRoles = describeMissingRoles(nodes);
+/**
+ * @param {ClusterNode[]} nodes
+ * @param {boolean} hasArchive
+ */
+export function renderNodes(nodes, hasArchive) {
+  const missingRoles = describeMissingRoles(nodes, hasArchive);
   getElement("failures").hidden = !nodes.some(hasFailed);
   getElement("missing-roles").hidden = missingRoles.length === 0;
   updateChildren("missing-roles", missingRoles.map((text) => createElement("p", "", text)));
