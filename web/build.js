@@ -27,7 +27,7 @@ function listNames(paths) {
 
 /** These files are behind no public interface, and use only the browser APIs that TypeScript declares. */
 const internalFileNames = [
-  "activity", "boxes", "element-controller", "fetch-driver", "frame-fetch", "media-buffer", "reporter", "rotator", "socket-pool", "source-playback", "source-writer",
+  "access-monitor", "activity", "boxes", "element-controller", "fetch-driver", "frame-fetch", "media-buffer", "reporter", "rotator", "socket-pool", "source-playback", "source-writer",
   "replay/selection", "replay/source-replay",
 ];
 const internalPathPattern = new RegExp(`^player/(core/|(${internalFileNames.join("|")})\\.ts)`);

@@ -39,7 +39,7 @@ func TestHostPageGuessesNoState(t *testing.T) {
 	for _, test := range []struct {
 		name string
 		run  func(*testing.T, *harness.RecordedChannel, *browser.Browser)
-	}{{"reports", testFailingReports}, {"reload", testReload}, {"edges", testEveryEdgeDown}} {
+	}{{"reports", testFailingReports}, {"reload", testReload}, {"edges", testEveryEdgeDown}, {"router", testEveryRouterDown}, {"origins", testEveryOriginDown}} {
 		t.Run(test.name, func(t *testing.T) {
 			current := harness.RecordHostedChannel(t, cluster, test.name)
 			page := openHostPage(t, strings.Replace(current.FormatHostURL(), cluster.PlaybackURL, proxy.URL+"/tv", 1))
@@ -100,4 +100,25 @@ func testEveryEdgeDown(t *testing.T, current *harness.RecordedChannel, page *bro
 	harness.WaitForText(t, page, "warning", "cannot deliver your show")
 	signalEdges(syscall.SIGCONT)
 	harness.WaitForScript(t, page, `!warning.textContent.includes("cannot deliver") && !viewers.hidden`)
+}
+
+func testEveryRouterDown(t *testing.T, current *harness.RecordedChannel, page *browser.Browser) {
+	signalRouters := func(signal syscall.Signal) {
+		for _, node := range current.Cluster.ListNodes(topology.RoleRouter) {
+			require.NoError(t, node.Signal(signal))
+		}
+	}
+	signalRouters(syscall.SIGSTOP)
+	defer signalRouters(syscall.SIGCONT)
+	harness.WaitForScript(t, page, `state.dataset.state === "live" && state.innerText === "UNCONFIRMED" && warning.innerText.includes("may not see you")`)
+	signalRouters(syscall.SIGCONT)
+	harness.WaitForScript(t, page, `state.innerText === "LIVE" && !warning.textContent.includes("may not see you")`)
+}
+
+func testEveryOriginDown(t *testing.T, current *harness.RecordedChannel, page *browser.Browser) {
+	for _, node := range current.Cluster.ListNodes(topology.RoleOrigin) {
+		require.NoError(t, node.Signal(syscall.SIGSTOP))
+		defer func() { assert.NoError(t, node.Signal(syscall.SIGCONT)) }()
+	}
+	harness.WaitForText(t, page, "warning", "The service is not receiving your show")
 }

@@ -35,6 +35,7 @@ func TestModerationTakesEffectInTime(t *testing.T) {
 		page := harness.OpenPage(t, cluster.PlaybackURL+"/watch/shop?token="+tokenText)
 		defer page.Close()
 		harness.WaitForLivePicture(t, page)
+		require.NoError(t, page.Evaluate(t.Context(), fmt.Sprintf("playback.setPaused(%t)", viewerID == "paused"), nil))
 		var commandTime time.Duration
 		var command sync.WaitGroup
 		startTime := time.Now()
@@ -55,6 +56,7 @@ func TestModerationTakesEffectInTime(t *testing.T) {
 		assert.Less(t, pageTime, token.RevocationBound)
 	}
 	measureCommand("first", "removed", "revoke-viewer", "shop", "first")
+	measureCommand("paused", "removed", "revoke-viewer", "shop", "paused")
 
 	var requests errgroup.Group
 	requests.SetLimit(2000)

@@ -123,3 +123,16 @@ func testTwoFingers(f *pageFixture) {
 	swipeVertically(f.T, f.page, "h1", 200)
 	harness.WaitForText(f.T, f.page, "channel", "previous")
 }
+
+func testSimilarTitlesDiffer(f *pageFixture) {
+	startHostWithoutDeals(f.T, f.cluster, f.channel)
+	f.openChannel("", "LIVE")
+	for size := 41; size <= 45; size++ {
+		harness.RunChannelCommand(f.T, f.cluster, "cue", f.channel, fmt.Sprint("shoe-", size), fmt.Sprint("title=Nike Air Max 90 white size ", size), "price=$129.99", "duration=10m")
+	}
+	harness.WaitForScript(f.T, f.page, "deals.children.length === 5")
+	for _, size := range [][2]int{{375, 667}, {844, 390}} {
+		require.NoError(f, f.page.SetViewport(f.Context(), size[0], size[1]))
+		assert.Zero(f, harness.EvaluateScript[int](f.T, f.page, `[...deals.querySelectorAll("h2")].filter((title) => title.scrollHeight > title.clientHeight + 2).length`), size)
+	}
+}

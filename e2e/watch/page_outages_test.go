@@ -30,7 +30,7 @@ const faultyFetchScript = `{
 		const response = await fetchDirectly(url, options);
 		while (top.heldPattern?.test(url) && !options.signal.aborted) await new Promise((resolve) => setTimeout(resolve, 10));
 		options.signal.throwIfAborted();
-		const headers = { "Vaselka-Reason": top.refusalStatus === 404 ? "no-such-channel" : "not-ready" };
+		const headers = top.refusalStatus === 403 ? {} : { "Vaselka-Reason": top.refusalStatus === 404 ? "no-such-channel" : "not-ready" };
 		return top.refusedPattern?.test(url) ? new Response("", { status: top.refusalStatus, headers }) : response;
 	};
 	Response.prototype.text = async function () {
@@ -88,7 +88,9 @@ func TestWatchPageStates(t *testing.T) {
 		"held playlist": testHeldPlaylist, "failed channel in a feed": testFailedChannelInFeed, "swipe while offline": testSwipeWhileOffline,
 		"refusals": testPageRecoversFromRefusals, "deal text": testDealText, "pause": testPause, "waiting viewer": testWaitingViewerIsReported,
 		"outage report": testOutageIsReportedOnce, "absence": testDealsDuringAbsence, "native client": testNativeClientPlaysWholeShow,
-		"native audio change": testNativeClientFollowsAudioChanges,
+		"native audio change": testNativeClientFollowsAudioChanges, "paused takedown": testTakedownWhilePaused,
+		"thumbnail takedown": testTakedownRemovesThumbnail, "one edge refuses": testOneEdgeRefuses, "prefetch token": testPrefetchKeepsItsToken,
+		"similar titles": testSimilarTitlesDiffer,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -19,6 +19,15 @@ import (
 
 func TestWatchPageFollowsARecoveryToLowerNumbers(t *testing.T) {
 	t.Parallel()
+	checkRecoveryToLowerNumbers(t, "refusedPattern = /./")
+}
+
+func TestPausedPageFollowsARecoveryToLowerNumbers(t *testing.T) {
+	t.Parallel()
+	checkRecoveryToLowerNumbers(t, "refusedPattern = /./, playback.setPaused(true)")
+}
+
+func checkRecoveryToLowerNumbers(t *testing.T, outageScript string) {
 	counts := map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3, topology.RoleEdge: 1}
 	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: counts})
 	restoreChannel := func(backupAge time.Duration) (mediaSequence int) {
@@ -38,7 +47,7 @@ func TestWatchPageFollowsARecoveryToLowerNumbers(t *testing.T) {
 	fixture.openChannel("", "LIVE")
 
 	// A router's 404 before the host returns would also restart the player.
-	fixture.runScript("refusedPattern = /./")
+	fixture.runScript("%s", outageScript)
 	for _, node := range cluster.Nodes {
 		node.Kill()
 		require.NoError(t, os.RemoveAll(node.DataDirectory))
@@ -50,6 +59,6 @@ func TestWatchPageFollowsARecoveryToLowerNumbers(t *testing.T) {
 		require.NoError(t, node.WaitUntilHealthy(t.Context()))
 	}
 	require.Less(t, restoreChannel(time.Hour), firstSequence, "the newer backup has the smaller margin")
-	fixture.runScript("refusedPattern = null")
+	fixture.runScript("refusedPattern = null, playback.setPaused(false)")
 	harness.WaitForLivePicture(t, page)
 }

@@ -204,8 +204,9 @@ func testPageSuspension(t *testing.T, page *browser.Browser) {
 		assert.Zero(t, harness.EvaluateScript[int](t, page, `new Promise((resolve) => {
 			const startTime = performance.now();
 			performance.clearResourceTimings();
-			setTimeout(() => resolve(performance.getEntriesByType("resource").filter((entry) => entry.startTime > startTime).length), 1000);
-		})`), "requests in a second")
+			setTimeout(() => resolve(performance.getEntriesByType("resource").filter((entry) => 
+				entry.startTime > startTime && !(entry.name.endsWith("/authorize") && !document.hidden)).length), 1000);
+		})`), "requests in a second, other than the access checks of a visible picture")
 		assert.Positive(t, harness.EvaluateScript[int](t, page, "video.videoHeight"), "the picture stays")
 		setSuspended(false)
 		harness.WaitForLivePicture(t, page)

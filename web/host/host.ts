@@ -53,15 +53,16 @@ function selectNotice({ state, errorReason, errorMessage }: Status): string {
   return state === "connecting" && errorMessage ? `Not live yet, and still trying (${errorMessage}).` : "";
 }
 
-function selectWarning({ state, isLate, isUnconfirmed, isStandby, canDeliver }: Status): string {
+function selectWarning({ state, isLate, isUnconfirmed, isStandby, canDeliver, isDeliveryUnknown, isServiceReachable }: Status): string {
   const hasCamera = !camera.isInterrupted("video");
   return [
     isActive(state) && !hasCamera && "Your camera has stopped, so viewers get no new picture.",
     isActive(state) && camera.isInterrupted("audio") && "Your microphone has stopped, so viewers get no sound.",
-    isUnconfirmed && "The service does not confirm your show. Viewers may not see you, so hold your next deal.",
+    (isUnconfirmed || isDeliveryUnknown) && "The service does not confirm your show. Viewers may not see you, so hold your next deal.",
     canDeliver === false && "The service cannot deliver your show. Viewers cannot see you, so hold your next deal.",
     isStandby && "Viewers see your backup stream. This camera takes over if that stops.",
-    hasCamera && state === "reconnecting" && !isUnconfirmed && !isStandby && "No connection. Viewers cannot see you, so hold your next deal.",
+    hasCamera && state === "reconnecting" && !isUnconfirmed && !isStandby &&
+      `${isServiceReachable ? "The service is not receiving your show." : "No connection."} Viewers cannot see you, so hold your next deal.`,
     hasCamera && isLate && "Your connection is slow, and viewers see you late. Move to a better signal before the next deal.",
     isActive(state) && camera.isMuted && "Viewers cannot hear you.",
   ].filter(Boolean).join("\n");
@@ -70,7 +71,9 @@ function selectWarning({ state, isLate, isUnconfirmed, isStandby, canDeliver }: 
 function renderPage(publisher: Publisher): void {
   const status = publisher.getStatus();
   saveState({ ...interruptedBroadcastID ? savedState : { camera: camera.selection, broadcastID: status.broadcastID }, isMuted: camera.isMuted });
-  setText("state", status.isStandby ? "Standby" : status.isUnconfirmed ? "Unconfirmed" : stateLabels[status.state]);
+  const isDoubtful = status.isUnconfirmed || status.isDeliveryUnknown;
+  setText("state", status.isStandby ? "Standby" : isDoubtful ? "Unconfirmed" : stateLabels[status.state]);
+  getElement("state").classList.toggle("undelivered", isDoubtful || status.canDeliver === false);
   getElement("state").dataset.state = status.state;
   showText("viewers", status.viewerCount === undefined ? "" : formatCount(status.viewerCount, "viewer"));
   showText("warning", selectWarning(status));

@@ -17,12 +17,15 @@ export class Activity {
     document.addEventListener("visibilitychange", handleChange, { signal });
   }
 
-  get isWatched(): boolean {
-    const isPerceptible = !document.hidden || !this.#video.muted || document.pictureInPictureElement === this.#video;
-    return isPerceptible && !this.#isPausedByViewer;
+  get isVisible(): boolean {
+    return !document.hidden || document.pictureInPictureElement === this.#video;
   }
 
-  /** A pause ends with its channel. */
+  get isWatched(): boolean {
+    return (this.isVisible || !this.#video.muted) && !this.#isPausedByViewer;
+  }
+
+  /** A pause ends with its channel, or with the access to it. */
   clearPause(): void {
     this.#isPausedByViewer = false;
   }

@@ -35,6 +35,8 @@ export class NativePlayback implements Playback {
   /** The lowest rung's playlist on the primary edge. It is "" when the router has to name one. */
   #playlistURL = "";
   #rungCount = 0;
+  /** The number of 403s in this session, which selects the edge. */
+  #refusalCount = 0;
   #show?: ShowState;
   #showRequestTime = 0;
   #request?: AbortController;
@@ -62,7 +64,7 @@ export class NativePlayback implements Playback {
 
   load(url: string): void {
     this.stop();
-    this.#startRetryCount = 0;
+    this.#startRetryCount = this.#refusalCount = 0;
     [this.#url, this.#playlistURL, this.#requestTime, this.#liveDateOffsetMs] = [url, "", -Infinity, -Infinity];
   }
 
@@ -121,11 +123,13 @@ export class NativePlayback implements Playback {
   }
 
   async #fetchPlaylist(url: string, signal: AbortSignal): Promise<Response> {
-    return checkStatus(await this.#observer.fetchPlaylist(url, signal));
+    const response = await this.#observer.fetchPlaylist(url, signal);
+    if (response.status === 403) this.#refusalCount++;
+    return checkStatus(response);
   }
 
   async #fetchTrackLayout(mapURI: string, signal: AbortSignal): Promise<string> {
-    const response = checkStatus(await fetch(new URL(mapURI, this.#playlistURL).href, { ...requestOptions, signal, credentials: this.#observer.getCredentials(this.#playlistURL) }));
+    const response = checkStatus(await fetch(this.#resolveSignedURL(mapURI), { ...requestOptions, signal, credentials: this.#observer.getCredentials(this.#playlistURL) }));
     return readTrackLayout(new Uint8Array(await response.arrayBuffer()));
   }
 
@@ -150,14 +154,22 @@ export class NativePlayback implements Playback {
   #selectSourceURL(segmentStarts: SegmentStart[]): string | undefined {
     if (this.#video.getStartDate) return this.#url;
     if (segmentStarts[0] !== "keyframe" || segmentStarts.includes("gap")) return undefined;
-    return this.#rungCount === 1 && segmentStarts.includes("dependent") ? this.#playlistURL.split("?")[0] : this.#url;
+    return this.#rungCount === 1 && segmentStarts.includes("dependent") ? this.#playlistURL.replace(/.?_HLS_skip=YES$/, "") : this.#url;
   }
 
   async #findPlaylistURL(signal: AbortSignal): Promise<string> {
     const response = await this.#fetchPlaylist(this.#url, signal);
     const { rungs, edges } = parseMultivariant(await response.text(), response.url);
     this.#rungCount = rungs.length;
-    return `${edges[0].server}${edges[0].directory}${rungs[0].name}.m3u8?_HLS_skip=YES`;
+    const { server, directory, query } = edges[this.#refusalCount % edges.length];
+    return `${server}${directory}${rungs[0].name}.m3u8?${query && `${query}&`}_HLS_skip=YES`;
+  }
+
+  /** A CDN's signature may be in the playlist's query, which a relative URI does not inherit. */
+  #resolveSignedURL(uri: string): string {
+    const url = new URL(uri, this.#playlistURL);
+    url.search ||= new URL(this.#playlistURL).search.slice(1).split("&").filter((parameter) => !/^(stream|_HLS_skip)=/.test(parameter)).join("&");
+    return url.href;
   }
 
   #adoptShowState(show: ShowState, upstreamDelayMs: number): void {

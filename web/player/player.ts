@@ -1,3 +1,4 @@
+import { AccessMonitor, isAccessRefusal } from "./access-monitor.js";
 import { Activity } from "./activity.js";
 import { isCDNPath } from "./core/pathway.js";
 import { deadlineMs, selectCues, type Cue, type PastCue } from "./cues.js";
@@ -8,7 +9,7 @@ import type * as ReplayModule from "./replay/index.js";
 import type { RecordingSource } from "./replay/recording.js";
 import type { RecordingSummary, Replay } from "./replay/replay.js";
 import { Reporter } from "./reporter.js";
-import type { Fetch } from "./socket-pool.js";
+import { type Fetch, requestOptions } from "./socket-pool.js";
 import { SourcePlayback } from "./source-playback.js";
 import { MediaSourceClass } from "./source-writer.js";
 import type { State, Status } from "./status.js";
@@ -21,17 +22,28 @@ export interface PlayerOptions {
 }
 
 const updateIntervalMs = 25;
+const accessUpdateIntervalMs = 100;
 /** The mean time before a new start after an end or a failure. */
 const restartDelayMs = 2000;
 /** That time grows by refusalBackoffFactor with each refusal, up to maxRestartDelayMs. */
 const refusalBackoffFactor = 1.1;
-const maxRestartDelayMs = 20000;
+const maxRestartDelayMs = 4000;
 /** A shorter wait, such as a seek, is not shown as buffering. */
 const minStallMs = 200;
 /** It matches the last /live/{channel}/ or /replay/{channel}/ of a path, with the token before it. */
 const channelPathPattern = /(?:\/t\/[^/]+)?((?:\/long-hold)?\/(?:live|replay)\/([^/?]+)\/)(?![^?]*\/(?:live|replay)\/)/;
 
 const cdnPathPattern = /\/cdn\/(private|\d+)\//;
+
+/** Splits a URL below a channel's directory into its origin with any proxy's prefix, and that directory's path with the token. */
+function splitChannelURL(url: string): [baseURL: string, channelPath: string] {
+  const { index, 0: channelPath } = channelPathPattern.exec(url)!;
+  return [url.slice(0, index), channelPath];
+}
+
+function removeToken(url: string): string {
+  return url.replace(channelPathPattern, "$1");
+}
 
 function resolveURL(reference: string): string {
   const url = new URL(reference, location.href);
@@ -50,10 +62,15 @@ export abstract class PlayerBase extends EventTarget {
   #replay?: Replay;
   /** It ends the wait of a seek that a later command has replaced. */
   #pendingSeek = new AbortController();
+  /** It ends the calls of getRecording, at a change of the channel and at a pause. */
+  #recordingLookups = new AbortController();
   #maxBitrate = 0;
   #withCredentials;
   #activity;
   #reporter = new Reporter();
+  #accessMonitor;
+  /** The origin and path prefix of an edge, other than a CDN, that has served the current channel, or "". */
+  #edgeBaseURL = "";
   #lifetime = new AbortController();
   #offerDates = new Map<string, number>();
   #url = "";
@@ -67,8 +84,8 @@ export abstract class PlayerBase extends EventTarget {
   #isRunning = false;
   /** It is false while the element can only be playing what it buffered before a pause. */
   #hasSessionMedia = false;
-  /** The stream that the session's media playlists name, or "". */
-  #streamID = "";
+  /** The stream of the element's media. It is "" if the media playlists named none, and undefined before the first one. */
+  #streamID?: string;
   /** A server has listed a broadcast, so a viewer who has no picture misses it, whatever idleState is. */
   #hasBroadcast = false;
   /** When a playlist last said that the host is away. */
@@ -98,6 +115,16 @@ export abstract class PlayerBase extends EventTarget {
     this.#video = video;
     this.#playback = this.#livePlayback = MediaSourceClass ? new SourcePlayback(video, observer, signal) : new NativePlayback(video, observer);
     this.#activity = new Activity(video, this.#updateActivity, signal);
+    this.#accessMonitor = new AccessMonitor({
+      listCheckURLs: () => this.#listCheckURLs(),
+      sendCheck: (url, signal) => fetch(url, { ...requestOptions, cache: "no-store", signal, credentials: this.#getCredentials(url) }),
+      handleRefusal: (status, message) => this.#handleRefusal(status, message),
+    });
+    const accessTimer = setInterval(() => {
+      const isPictureVisible = this.#activity.isVisible && (video.src || (video.poster && this.#idleState === "connecting"));
+      if (this.#url && (this.#isRunning || isPictureVisible)) this.#accessMonitor.update();
+    }, accessUpdateIntervalMs);
+    signal.addEventListener("abort", () => clearInterval(accessTimer));
     this.setMaxBitrate(options.maxBitrate ?? 0);
     addEventListener("online", () => this.#isReconnecting() && this.#startSession(), { signal });
   }
@@ -108,8 +135,9 @@ export abstract class PlayerBase extends EventTarget {
 
   /** Plays the multivariant playlist at url, in place of the current channel. */
   load(url: string): void {
-    [this.#url, this.#nextURL, this.#tokenPrefix, this.#refusalCount] = [resolveURL(url), "", "", 0];
+    [this.#url, this.#nextURL, this.#tokenPrefix, this.#edgeBaseURL, this.#refusalCount] = [resolveURL(url), "", "", "", 0];
     this.#pendingSeek.abort();
+    this.#abortRecordingLookups();
     this.#clearPicture("connecting");
     this.#selectPlayback(this.#livePlayback);
     this.#reporter.clearTimes();
@@ -154,9 +182,10 @@ export abstract class PlayerBase extends EventTarget {
     this.prefetch(nextURL);
   }
 
-  /** Describes the recording that seek would play. The promise rejects if there is none. */
+  /** Describes the recording that seek would play. The promise rejects if there is none, after 10 s, and at a pause or a load. */
   async getRecording(broadcastID?: string): Promise<RecordingSummary> {
-    return (await this.#loadReplay()).describeRecording(this.#describeRecordingSource(broadcastID), this.#lifetime.signal);
+    const { signal } = this.#recordingLookups;
+    return (await this.#loadReplay()).describeRecording(this.#describeRecordingSource(broadcastID), signal);
   }
 
   /** Replaces the playback token of the current channel, live and in a replay. Playback continues, or resumes if it was refused. */
@@ -164,6 +193,7 @@ export abstract class PlayerBase extends EventTarget {
     if (!/^[\w.-]+$/.test(token ?? "")) throw new TypeError("token is not a JSON Web Token");
     this.#tokenPrefix = `/t/${token}`;
     this.#url = this.#applyToken(this.#url);
+    this.#accessMonitor.discardChecks();
     // A browser's own HLS client keeps the URLs that it has.
     if (!MediaSourceClass || !this.#isRunning) this.#stopSession();
     if (!this.#lifetime.signal.aborted) this.#updateActivity();
@@ -182,6 +212,7 @@ export abstract class PlayerBase extends EventTarget {
   /** Ends all requests, and releases the element. */
   destroy(): void {
     this.#lifetime.abort();
+    this.#recordingLookups.abort();
     this.#pendingSeek.abort();
     this.#stopSession();
     this.#clearPicture("ended");
@@ -219,7 +250,33 @@ export abstract class PlayerBase extends EventTarget {
   }
 
   #describeRecordingSource(broadcastID = this.#isReplay() ? this.#replay!.recording.broadcastID : undefined): RecordingSource {
-    return { liveURL: this.#url, applyToken: this.#applyToken, getCredentials: this.#getCredentials, broadcastID, server: this.#playback.getStatus().server };
+    const liveURL = this.#url;
+    // A recording can outlive its channel's playback, and the next channel may have the same name at another service.
+    const applyToken = (url: string) => (removeToken(liveURL) === removeToken(this.#url) ? this.#applyToken(url) : url);
+    return { liveURL, applyToken, getCredentials: this.#getCredentials, broadcastID, server: this.#playback.getStatus().server };
+  }
+
+  #abortRecordingLookups(): void {
+    this.#recordingLookups.abort();
+    this.#recordingLookups = new AbortController();
+  }
+
+  /** A moderator's token is accepted only below /replay/. */
+  #listCheckURLs(): string[] {
+    const [routerBaseURL, channelPath] = splitChannelURL(this.#url);
+    const replayDirectory = this.#isReplay() ? this.#replay!.recording.directory : "";
+    const edgeBaseURL = replayDirectory && !cdnPathPattern.test(replayDirectory) ? splitChannelURL(replayDirectory)[0] : this.#edgeBaseURL;
+    const path = this.#isReplay() ? channelPath.replace(/\/live(\/[^/]+\/)$/, "/replay$1") : channelPath;
+    return [routerBaseURL, edgeBaseURL].filter(Boolean).map((baseURL) => `${baseURL}${path}authorize`);
+  }
+
+  /** Removes everything of the show, and keeps asking, because a channel may be restored or become public. */
+  #handleRefusal(status: number, message: string): void {
+    const delayMs = Math.min(restartDelayMs * refusalBackoffFactor ** this.#refusalCount++, maxRestartDelayMs);
+    this.#restartLater(status === 403 ? "refused" : "missing", message, delayMs);
+    this.#playback = this.#livePlayback;
+    this.setMaxBitrate(this.#maxBitrate);
+    this.#activity.clearPause();
   }
 
   async #loadReplay(): Promise<Replay> {
@@ -249,22 +306,27 @@ export abstract class PlayerBase extends EventTarget {
   /** A CDN's responses allow any origin, which a browser accepts only without credentials. */
   #getCredentials = (url: string): RequestCredentials => (this.#withCredentials && !cdnPathPattern.test(url) ? "include" : "same-origin");
 
-  /** A prefetch is no viewing: it has no report, and its refusal changes no state. */
+  /** A prefetch is no viewing: it has its own token and no report, and its refusal changes no state. */
   #fetchPlaylist = async (url: string, signal: AbortSignal, isPrefetch = false, sendRequest: Fetch = fetch): Promise<Response> => {
-    url = this.#applyToken(url);
+    if (!isPrefetch) url = this.#applyToken(url);
     const isRouter = url.split("?")[0] === this.#url.split("?")[0];
-    const response = await this.#reporter.fetchPlaylist(url, signal, isPrefetch, isRouter,
+    const request = this.#reporter.fetchPlaylist(url, signal, isPrefetch, isRouter,
       (reportURL, options) => sendRequest(reportURL, { ...options, credentials: this.#getCredentials(url) }));
-    if (response.status === 200 && !isPrefetch) this.#hasBroadcast = true;
-    if (!isPrefetch && !signal.aborted) this.#followStream(new URL(url).searchParams.get("stream"));
+    if (isPrefetch) return request;
+    const response = await this.#accessMonitor.observePlaylist(request, signal);
+    if (response.status === 200) this.#hasBroadcast = true;
+    if (!signal.aborted && !url.includes("/index.m3u8")) {
+      if (response.ok && !isCDNPath(url)) [this.#edgeBaseURL] = splitChannelURL(url);
+      this.#followStream(new URL(url).searchParams.get("stream") ?? "");
+    }
+    // A 403 without a reason may come from one edge's wrong clock or missing key. The core then tries the backup, and the access monitor the router.
+    const isFinal = isRouter ? response.status === 403 || response.status === 404 : response.status === 403 && response.headers.has("Vaselka-Reason");
     // The refusal of a token that has been replaced meanwhile is one failed request.
-    if (isPrefetch || isCDNPath(url) || url !== this.#applyToken(url) || !(response.status === 403 || (response.status === 404 && isRouter))) return response;
+    if (!isFinal || isCDNPath(url) || url !== this.#applyToken(url)) return response;
     const message = (await response.text()).trim();
     signal.throwIfAborted();
-    if (response.status === 403 || response.headers.get("Vaselka-Reason") === "no-such-channel") {
-      // A channel may be restored, or become public.
-      const delayMs = Math.min(restartDelayMs * refusalBackoffFactor ** this.#refusalCount++, maxRestartDelayMs);
-      this.#restartLater(response.status === 403 ? "refused" : "missing", message, delayMs);
+    if (isAccessRefusal(response)) {
+      this.#handleRefusal(response.status, message);
     } else {
       // A router that saw the end dates it. One that started since then cannot.
       const hasEnded = response.headers.has("Last-Modified") || this.#progressTime || this.#idleState === "ended" || this.#state === "away";
@@ -273,9 +335,9 @@ export abstract class PlayerBase extends EventTarget {
     return response;
   };
 
-  /** Another stream may have lower numbers, which the session would take for a stale edge's. */
-  #followStream(streamID: string | null): void {
-    this.#streamID ||= streamID ?? "";
+  /** Another stream may have lower numbers, which the session would take for a stale edge's. An unnamed stream may be another one. */
+  #followStream(streamID: string): void {
+    this.#streamID ??= streamID;
     if (!streamID || streamID === this.#streamID) return;
     this.#clearPicture("connecting");
     this.#startSession();
@@ -286,6 +348,7 @@ export abstract class PlayerBase extends EventTarget {
     if (!this.#url) return;
     if (!this.#activity.isWatched) {
       this.#stopSession();
+      if (this.#state !== "paused") this.#abortRecordingLookups();
       this.#setState("paused");
     } else if (!this.#isRunning) {
       this.#startSession();
@@ -293,7 +356,7 @@ export abstract class PlayerBase extends EventTarget {
   };
 
   #startSession(): void {
-    [this.#isRunning, this.#hasSessionMedia, this.#streamID] = [true, false, ""];
+    [this.#isRunning, this.#hasSessionMedia] = [true, false];
     this.#deliveryTime = this.#healthyTime = performance.now();
     this.#reporter.restartJoin(this.#getReportedStatus());
     this.#playback.load(this.#url);
@@ -316,10 +379,11 @@ export abstract class PlayerBase extends EventTarget {
 
   #clearPicture(state: State, errorMessage = ""): void {
     this.#playback.clear();
+    this.#accessMonitor.discardChecks();
     this.#offerDates.clear();
     this.#video.removeAttribute("src");
     this.#video.load();
-    [this.#idleState, this.#errorMessage, this.#progressTime] = [state, errorMessage, undefined];
+    [this.#idleState, this.#errorMessage, this.#progressTime, this.#streamID] = [state, errorMessage, undefined, undefined];
     this.#hasBroadcast &&= state === "failed";
     this.#setState(state);
   }

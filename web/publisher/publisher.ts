@@ -19,7 +19,9 @@ interface Directory {
 
 const checkIntervalMs = 50;
 const reportIntervalMs = 1000;
-const maxDirectoryAgeMs = 10_000;
+/** It exceeds the time in which a router learns a new session's audience token, and then answers a request with it. */
+const maxAudienceAgeMs = 8000;
+const maxDirectoryAgeMs = 5000;
 /** An attempt's timeout doubles with each round of all nodes, so that a slow link connects too. */
 const attemptTimeoutMs = { first: 2500, max: 10_000 };
 /** An offer shares the uplink with the session on a draining node, so it waits this long after a full node's refusal. */
@@ -45,6 +47,8 @@ export class Publisher extends EventTarget {
   #streamKey: string;
   #directory: Directory = { whip_urls: [] };
   #directoryTime = -Infinity;
+  /** The newest directory that described the audience. time is that of its arrival, or else of the first commit since start. */
+  #audience: { directory?: Directory; time?: number } = {};
   #stream = new MediaStream();
   #state: State = "idle";
   #error?: Error;
@@ -76,6 +80,8 @@ export class Publisher extends EventTarget {
     this.#directoryURL = `${url.origin}${url.pathname}/ingest.json`;
     this.#streamKey = options.streamKey.trim();
     if (!/^[!-~]+$/.test(this.#streamKey)) throw new TypeError("streamKey is empty or has characters that no key has");
+    // The router's region may fail before start, and the directory names the nodes of the others.
+    this.#updateDirectory().catch(() => {});
   }
 
   get state(): State {
@@ -93,6 +99,7 @@ export class Publisher extends EventTarget {
     const { signal } = this.#lifetime = new AbortController();
     [this.#continuation, this.#isResuming] = [broadcastID ? { broadcast_id: broadcastID } : {}, Boolean(broadcastID)];
     if (broadcastID) this.#liveTime = performance.now(); // The session of a previous page may still hold the channel.
+    this.#audience = {};
     this.#setState("connecting");
     void this.#pollReports(signal);
     this.#maintainSession(signal).catch((error: Error) => {
@@ -133,7 +140,8 @@ export class Publisher extends EventTarget {
   getStatus(): Status {
     const session = this.#state === "live" ? this.#session : undefined;
     const delaySeconds = session?.report?.delay_seconds;
-    const directory = session && performance.now() - this.#directoryTime < maxDirectoryAgeMs ? this.#directory : undefined;
+    const isAudienceCurrent = performance.now() - (this.#audience.time ?? Infinity) < maxAudienceAgeMs;
+    const directory = session && isAudienceCurrent ? this.#audience.directory : undefined;
     return {
       state: this.#state,
       isUnconfirmed: this.#state === "reconnecting" && this.#isUnconfirmed,
@@ -143,6 +151,8 @@ export class Publisher extends EventTarget {
       isLate: session?.isReportOverdue || (delaySeconds ?? 0) > maxDelaySeconds,
       viewerCount: directory?.viewer_count,
       canDeliver: directory?.can_deliver,
+      isDeliveryUnknown: Boolean(session) && !isAudienceCurrent,
+      isServiceReachable: performance.now() - this.#directoryTime < maxDirectoryAgeMs,
       errorReason: this.#error instanceof Refusal ? this.#error.reason : this.#error ? "unavailable" : "",
       errorMessage: this.#error?.message ?? "",
     };
@@ -229,6 +239,7 @@ export class Publisher extends EventTarget {
     this.#isUnconfirmed = Boolean(isConnected && !session?.isReportCurrent);
     if (isConnected && session?.report?.live && session.isReportCurrent) {
       this.#liveTime = performance.now();
+      this.#audience.time ??= this.#liveTime;
       this.#setState("live");
     } else if (this.#state === "live" && (!isConnected || broadcastID || performance.now() - this.#liveTime > firstCommitTimeoutMs)) {
       this.#setState("reconnecting", refusal);
@@ -314,6 +325,7 @@ export class Publisher extends EventTarget {
     const response = await fetch(url, { cache: "no-store", signal: AbortSignal.timeout(attemptTimeoutMs.max) });
     if (!response.ok) throw new Refusal(await response.text());
     [this.#directory, this.#directoryTime] = [await response.json(), performance.now()];
+    if (this.#directory.can_deliver !== undefined) this.#audience = { directory: this.#directory, time: this.#directoryTime };
   }
 
   /** Keeps the directory current too, so that a reconnection does not wait for it. */

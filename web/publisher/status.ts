@@ -28,6 +28,10 @@ export interface Status {
   viewerCount?: number;
   /** It is false if no edge that the router monitors can serve the channel. */
   canDeliver?: boolean;
+  /** The state is `live`, but no router has told for 8 s whether an edge can serve the channel. */
+  isDeliveryUnknown: boolean;
+  /** A router has answered within 5 s, so the uplink works, and a failure is probably the cluster's. */
+  isServiceReachable: boolean;
   /** The cluster's code for the most recent failure, such as `unauthorized` or `busy`, or "". */
   errorReason: string;
   errorMessage: string;

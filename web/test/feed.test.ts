@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { parseFeed } from "../watch/feed.js";
+import { parseFeed, replaceToken } from "../watch/feed.js";
 
 test("each channel of a feed has only its own token, also after a reload", () => {
   const { channels, index } = parseFeed(new URL("https://live.example/watch/b?token=B&location=oslo&feed=a:A, b,,c"));
@@ -30,4 +30,12 @@ test("all URLs keep the path prefix of the page, which is never another host", (
     assert.deepEqual([channel.playlistURL, channel.thumbnailURL], ["index.m3u8", "thumbnail.jpg"].map((file) => `${prefix}/t/T/live/${name}/${file}`));
   }
   assert.equal(parseFeed(new URL("https://live.example//other.example/watch/shop")).channels[0].name, "");
+});
+
+test("a renewed token replaces the channel's own, or is added", () => {
+  for (const channel of parseFeed(new URL("https://live.example/tv/watch/a?token=old&feed=b&location=x/y")).channels) {
+    replaceToken(channel, "new");
+    const directory = `/tv/t/new/live/${channel.name}/`;
+    assert.deepEqual([channel.playlistURL, channel.thumbnailURL], [`${directory}index.m3u8?location=x%2Fy`, `${directory}thumbnail.jpg`]);
+  }
 });

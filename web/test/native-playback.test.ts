@@ -73,3 +73,19 @@ test("the live date includes the delay from the writer to the edge", async (cont
   };
   assert.equal(await getLiveDate("upstream;dur=175") - await getLiveDate(""), 175);
 });
+
+test("every request has the signature that the playlist's URL has in its query", async (context) => {
+  const [video, playlistURLs] = [{ src: "", currentTime: 0, seekable: { length: 0 } }, [] as string[]];
+  const fetchPlaylist = async (url: string) => {
+    playlistURLs.push(url);
+    const text = url === routerURL ? multivariant.replace(rungURL, `${rungURL}?Policy=a&stream=1`) : renderPlaylist(["keyframe", "dependent", "dependent"]);
+    return { ok: true, url, headers: new Map(), text: async () => text } as unknown as Response;
+  };
+  const fetchInitSection = context.mock.method(globalThis, "fetch", async () => ({ ok: true, arrayBuffer: async () => new ArrayBuffer(0) }));
+  const playback = new NativePlayback(video as unknown as HTMLVideoElement, { fetchPlaylist, applyToken: String, getCredentials: () => "same-origin" as const, handleDelivery() {} });
+  playback.load(routerURL);
+  playback.update();
+  await setImmediate();
+  assert.deepEqual([playlistURLs[1], fetchInitSection.mock.calls[0].arguments[0], video.src],
+    [`${rungURL}?Policy=a&stream=1&_HLS_skip=YES`, "https://edge/live/shop/init.mp4?Policy=a", `${rungURL}?Policy=a&stream=1`]);
+});

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import type { RecordedSegment } from "../player/replay/recording.js";
+import { type RecordedSegment, Recording, RefusalError } from "../player/replay/recording.js";
 import { createPartSplitter, findStartIndex, selectRung } from "../player/replay/selection.js";
 import { findAdjacentMarker, findNearMarker, formatOffset, roundThumbnailDate, selectDrawnMarkers } from "../watch/timeline-rules.js";
 
@@ -60,4 +60,18 @@ test("the seek bar draws at most 400 markers, and omits only those that are next
   const buildDates = (count: number, stepMs: number) => Array.from({ length: count }, (_, index) => 1000 + index * stepMs);
   assert.deepEqual(selectDates(buildDates(4000, 1000)), buildDates(400, 10_000));
   assert.deepEqual(selectDates([5000, 6000, 15_000, 4_000_000]), [5000, 15_000, 4_000_000]);
+});
+
+test("a 403 is final only from the router", async (context) => {
+  let routerRequestCount = 0;
+  context.mock.method(globalThis, "fetch", async (url: string) => {
+    if (!url.startsWith("https://router/")) return url.includes("/signature-2/") && routerRequestCount < 3 ? new Response("{}") : new Response("", { status: 403 });
+    const playlist = `#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nhttps://cache/cdn/signature-${++routerRequestCount}/replay/shop/a1/240p.m3u8\n`;
+    return new Response(playlist, { status: routerRequestCount > 2 ? 403 : 200 });
+  });
+  const recording = new Recording({ liveURL: "https://router/live/shop/index.m3u8", applyToken: String, getCredentials: () => "omit", server: "" });
+  const { signal } = new AbortController();
+  assert.deepEqual(await recording.fetchOverview(signal), {});
+  routerRequestCount++;
+  await assert.rejects(recording.fetchOverview(signal), RefusalError);
 });

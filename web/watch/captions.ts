@@ -14,6 +14,7 @@ footer { position: relative; }
 #captions { position: absolute; inset: auto 0 calc(100% + 8px); z-index: -1; display: flex; flex-direction: column; align-items: center; justify-content: end; gap: 2px; }
 #captions { max-height: 40vh; overflow: hidden; font-size: clamp(17px, 4vmin, 32px); text-align: center; pointer-events: none; }
 #captions p { max-width: min(100%, 40em); padding: 2px 8px; border-radius: 6px; background: #000d; overflow-wrap: anywhere; white-space: pre-line; unicode-bidi: plaintext; }
+header:has([data-label="Away"]) ~ footer #captions { display: none; }
 #captions-button[aria-pressed="true"] { background: #fff; color: #000; }
 `;
 

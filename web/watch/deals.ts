@@ -17,6 +17,7 @@ export function renderDeals(runningCues: Cue[], pastCues: PastCue[]): void {
     list.replaceChildren(...deals.map(({ title, price, isSoldOut, isPast }) => createElement("li", `${isSoldOut ? "sold-out" : ""}${isPast ? " past" : ""}`,
       createElement("h2", "", title), createElement("p", "", isPast && price ? `Was ${price}` : price),
       isPast ? createElement("small", "", isSoldOut ? "Past deal, sold out" : "Past deal") : Object.assign(createElement("span", ""), { role: isSoldOut ? null : "timer" }))));
+    for (const deal of list.querySelectorAll("li")) deal.tabIndex = 0;
   }
   list.querySelectorAll("span").forEach((countdown, index) => {
     const { isSoldOut, remainingSeconds, durationSeconds } = cues[index];

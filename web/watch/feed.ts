@@ -18,6 +18,11 @@ function describeChannel(currentURL: URL, pathPrefix: string, name: string, toke
   return { name, pageURL: page.href, playlistURL: `${directory}index.m3u8${query}`, thumbnailURL: `${directory}thumbnail.jpg` };
 }
 
+/** Gives channel a renewed token, which then outlasts a swipe away and back. */
+export function replaceToken(channel: Channel, token: string): void {
+  for (const field of ["playlistURL", "thumbnailURL"] as const) channel[field] = channel[field].replace(/(\/t\/[^/]+)?(?=\/live\/[^/]+\/[^/]+$)/, `/t/${token}`);
+}
+
 /** Returns the feed, which starts with the path's channel unless it lists it, and that channel's index. Names may be in any case. */
 export function parseFeed(url: URL): { channels: Channel[]; index: number } {
   const [, pathPrefix = "", pathName = ""] = /^((?:\/[^/]+)*?)\/watch\/([^/]*)\/?$/.exec(url.pathname) ?? [];

@@ -37,3 +37,13 @@ export function roundThumbnailDate({ startDate, endDate }: Overview, date: numbe
   const stepMs = 1000 * 2 ** Math.max(Math.ceil(Math.log2((endDate - startDate) / 1000 / maxThumbnailCount)), 0);
   return Math.max(Math.min(Math.round(date / stepMs), Math.ceil(endDate / stepMs) - 1) * stepMs, startDate);
 }
+
+/** Reports whether the token in a page's query claims the scope that plays a suspended channel's recordings. Only servers verify it. */
+export function hasModeratorToken(query: string): boolean {
+  try {
+    const payload = new URLSearchParams(query).get("token")!.split(".")[1];
+    return JSON.parse(atob(payload.replaceAll("-", "+").replaceAll("_", "/"))).scope.split(" ").includes("moderator");
+  } catch {
+    return false;
+  }
+}

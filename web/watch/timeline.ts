@@ -2,8 +2,9 @@
 
 import { createElement, getElement, setText } from "../assets/dom.js";
 import type { PlayerBase } from "../player/player.js";
+import { RefusalError } from "../player/replay/recording.js";
 import type { RecordingSummary } from "../player/replay/replay.js";
-import { findAdjacentMarker, findNearMarker, formatOffset, roundThumbnailDate, selectDrawnMarkers } from "./timeline-rules.js";
+import { findAdjacentMarker, findNearMarker, formatOffset, hasModeratorToken, roundThumbnailDate, selectDrawnMarkers } from "./timeline-rules.js";
 import { addReplayElements } from "./timeline-view.js";
 
 export { createReplayPlayback } from "../player/replay/index.js";
@@ -16,6 +17,7 @@ const retryDelayMs = 2500;
 /** A position this near to the end of a running show means live. */
 const liveMarginMs = 5000;
 const noticeDurationMs = 8000;
+const unavailableNotice = "The replay is not available.";
 const keyStepMs = 10_000;
 /** A seek by keyboard waits this long for the next key. */
 const keyDelayMs = 300;
@@ -28,7 +30,13 @@ addReplayElements();
 
 export class Timeline {
   /** What the page tells the viewer besides the player's state, or "". */
-  notice = "";
+  get notice(): string {
+    // The player's own notice gives the cause.
+    if (this.#player.state === "refused" || this.#player.state === "missing") return "";
+    return performance.now() < this.#notice.expiryTime ? this.#notice.text : this.#hasNewerShow ? "A new show is live." : "";
+  }
+
+  #notice = { text: "", expiryTime: 0 };
   #player;
   #bar = getElement("seek-bar") as HTMLInputElement;
   #image = getElement("preview-image") as HTMLImageElement;
@@ -42,11 +50,19 @@ export class Timeline {
   #retryCount = 0;
   /** The show has ended or has not begun, as of the last render. */
   #isOver = false;
+  /** The player has been in a replay, paused or disconnected since the last request, so the channel may have another show. */
+  #mayBeOutdated = false;
+  /** The player's last replay has ended, and the recording has not been confirmed since. */
+  #followsReplay = false;
+  /** Another broadcast is running than the one that is being replayed. */
+  #hasNewerShow = false;
   /** The date that the viewer is choosing, or has chosen and does not see yet. */
   #chosenDate?: number;
   /** A drag may have begun before this module was loaded. */
   #isDragging = this.#bar.valueAsNumber < 1;
   #keyTimer?: number;
+  /** The date of the last seek, and when it was made. */
+  #lastSeek = { date: 0, time: -Infinity };
   /** The thumbnail to show, and the one that was requested last. */
   #imageURL = "";
   #requestedImageURL = "";
@@ -75,6 +91,9 @@ export class Timeline {
     getElement("next-deal-button").onclick = () => this.#seekToDeal(1);
     getElement("live-button").onclick = () => {
       player.returnToLive();
+      const url = new URL(location.href);
+      for (const name of ["date", "broadcast"]) url.searchParams.delete(name);
+      history.replaceState(null, "", url);
       this.#needsFocus = true;
     };
     getElement("replay-button").onclick = () => {
@@ -86,7 +105,7 @@ export class Timeline {
   /** Forgets the recording, after a change of the channel or of its show. */
   clear(): void {
     [this.#recording, this.#requestTime, this.#request, this.#isAbsent, this.#chosenDate] = [undefined, -Infinity, undefined, false, undefined];
-    this.#retryCount = 0;
+    [this.#retryCount, this.#hasNewerShow, this.#mayBeOutdated, this.#followsReplay] = [0, false, false, false];
     getElement("markers").replaceChildren();
     this.#showPreview(undefined);
   }
@@ -95,9 +114,11 @@ export class Timeline {
   async refresh(): Promise<void> {
     if (performance.now() > this.#requestTime + refreshIntervalMs) {
       this.#requestTime = performance.now();
-      const request: Promise<void> = (this.#request = this.#player.getRecording().catch(() => undefined).then((recording) => {
-        if (request === this.#request) this.#adoptRecording(recording);
-      }));
+      // Only a refusal shows that there is no recording.
+      const request: Promise<void> = (this.#request = this.#player.getRecording().then(
+        (recording) => void (request === this.#request && this.#adoptRecording(recording)),
+        (error) => void (request === this.#request && error instanceof RefusalError && this.#adoptRecording(undefined))));
+      if (this.#recording?.isEnded && this.#player.getStatus().isReplay) this.#detectNewerShow(request);
     }
     if (!this.#recording) await this.#request;
   }
@@ -108,8 +129,7 @@ export class Timeline {
       // The plus sign of a zone that was not percent-encoded arrives as a space.
       await this.#player.seek(date?.replace(" ", "+") ?? 0, broadcastID);
     } catch {
-      this.notice = "The recording in this link is not available.";
-      setTimeout(() => (this.notice = ""), noticeDurationMs);
+      this.#showNotice("The recording in this link is not available.");
     }
   }
 
@@ -122,13 +142,10 @@ export class Timeline {
 
   render(): void {
     const { state, isReplay, isSeeking } = this.#player.getStatus();
-    const isOver = state === "ended" || state === "offline";
-    if (!isReplay && state !== "connecting" && state !== "paused" && isOver !== this.#isOver) {
-      this.#isOver = isOver;
-      this.clear();
-      if (isOver) void this.refresh();
-    }
-    if ((isReplay && state !== "paused" && !this.#recording?.isEnded) || (this.#isAbsent && this.#retryCount <= maxRetryCount)) void this.refresh();
+    const isOver = state === "ended" || state === "offline" || (state === "refused" && hasModeratorToken(location.search));
+    this.#followShow(isOver);
+    const isMissing = this.#isAbsent ? this.#retryCount <= maxRetryCount : isOver && !this.#recording;
+    if (state !== "paused" && (isReplay || isMissing)) void this.refresh();
     if (!isSeeking && !this.#isSeekPending && !this.#keyTimer && !this.#isDragging) this.#chosenDate = undefined;
     getElement("timeline").hidden = !isReplay && (this.#isAbsent || isOver || state === "missing" || state === "refused");
     getElement("replay-button").hidden = !isOver || !this.#recording;
@@ -139,7 +156,12 @@ export class Timeline {
       this.#needsFocus = document.activeElement !== successor && !this.#isAbsent;
     }
     const recording = this.#recording;
-    if (!recording) return;
+    if (!recording) {
+      if (this.#isDragging) return;
+      this.#bar.valueAsNumber = 1;
+      this.#bar.setAttribute("aria-valuetext", "Live");
+      return getElement("timeline").style.setProperty("--position", "1");
+    }
     const [date, durationMs] = [this.#getDate(), this.#getEndDate() - recording.startDate];
     const [offset, duration] = [date - recording.startDate, durationMs].map(formatOffset);
     const deal = this.#chosenDate === undefined ? "" : recording.markers.find((marker) => marker.date === date)?.title ?? "";
@@ -151,15 +173,47 @@ export class Timeline {
     getElement("timeline").style.setProperty("--position", this.#bar.value);
     getElement("markers").style.setProperty("--duration", String(durationMs));
     setText("position", `${offset} / ${duration}`);
-    setText("live-button", recording.isEnded ? "Exit replay" : "Back to live");
+    setText("live-button", recording.isEnded && !this.#hasNewerShow ? "Exit replay" : "Back to live");
     for (const [id, direction] of [["previous-deal-button", -1], ["next-deal-button", 1]] as const) {
       getElement(id).setAttribute("aria-disabled", String(!findAdjacentMarker(recording.markers, date, direction)));
     }
   }
 
+  /** Keeps the recording that of the show which the player has. */
+  #followShow(isOver: boolean): void {
+    const { state, isReplay, isReconnecting } = this.#player.getStatus();
+    if (isReplay) return void ([this.#mayBeOutdated, this.#followsReplay] = [true, true]);
+    const [mayBeOutdated, followsReplay] = [this.#mayBeOutdated, this.#followsReplay];
+    const isRefused = !isOver && (state === "missing" || state === "refused");
+    const isKnown = state !== "connecting" && state !== "paused" && !isReconnecting;
+    const hasEndedRecording = this.#recording?.isEnded && !isOver && state !== "paused";
+    if (hasEndedRecording || (isRefused && this.#recording) || (isKnown && isOver !== this.#isOver)) this.clear();
+    this.#hasNewerShow = false;
+    [this.#mayBeOutdated, this.#followsReplay] = [!isKnown && (mayBeOutdated || Boolean(this.#recording)), followsReplay && !isRefused];
+    if (!isKnown) return;
+    this.#isOver = isOver;
+    if (!mayBeOutdated || isRefused) return;
+    this.#requestTime = -Infinity;
+    void this.refresh();
+  }
+
+  #detectNewerShow(request: Promise<void>): void {
+    this.#player.getRecording("latest").then(({ isEnded, broadcastID }) => {
+      if (request === this.#request) this.#hasNewerShow = !isEnded && broadcastID !== this.#recording?.broadcastID;
+    }, () => {}); // The next refresh repeats it.
+  }
+
+  #showNotice(text: string): void {
+    this.#notice = { text, expiryTime: performance.now() + noticeDurationMs };
+  }
+
   #adoptRecording(recording: RecordingSummary | undefined): void {
+    const { isReplay } = this.#player.getStatus();
+    if (!recording && this.#followsReplay && this.#isOver && !isReplay) this.#showNotice(unavailableNotice);
+    if (isReplay && recording?.isEnded && this.#recording?.isEnded === false) this.#showNotice("The live show has ended. This is its replay.");
+    this.#followsReplay &&= isReplay;
     // In the first seconds of a show, the newest recording is that of the previous one, or there is none.
-    if (recording?.isEnded && !this.#isOver && !this.#player.getStatus().isReplay) recording = undefined;
+    if (recording?.isEnded && !this.#isOver && !isReplay) recording = undefined;
     if (!recording && this.#retryCount++ < maxRetryCount) this.#requestTime = performance.now() + retryDelayMs - refreshIntervalMs;
     [this.#recording, this.#receiptTime, this.#isAbsent] = [recording, performance.now(), !recording];
     getElement("markers").replaceChildren(...(recording ? selectDrawnMarkers(recording) : []).map(({ date }) => {
@@ -172,12 +226,19 @@ export class Timeline {
 
   #getEndDate(): number {
     const { endDate, isEnded } = this.#recording!;
-    return isEnded ? endDate : endDate + performance.now() - this.#receiptTime;
+    // A paused replay does not refresh the recording, whose show may end meanwhile.
+    return isEnded ? endDate : endDate + Math.min(performance.now() - this.#receiptTime, this.#followsReplay ? refreshIntervalMs : Infinity);
   }
 
   #getDate(): number {
     const { isReplay, captureDate } = this.#player.getStatus();
     return Math.min(this.#chosenDate ?? (isReplay ? captureDate ?? this.#recording!.startDate : Infinity), this.#getEndDate());
+  }
+
+  /** A seek into the host's absence plays from its end. A further step back starts from the seek's date, or it would never cross that gap. */
+  #getRewindDate(): number {
+    const elapsedMs = performance.now() - this.#lastSeek.time;
+    return Math.min(this.#getDate(), this.#chosenDate === undefined && this.#followsReplay && elapsedMs < keyStepMs ? this.#lastSeek.date + elapsedMs : Infinity);
   }
 
   #meansLive(date: number): boolean {
@@ -216,11 +277,12 @@ export class Timeline {
   }
 
   #handleKey(event: KeyboardEvent): void {
+    if (event.key === " ") return this.#player.setPaused(this.#player.state !== "paused");
     if (!this.#recording || event.altKey || event.ctrlKey || event.metaKey) return;
-    const [date, { startDate, markers }] = [this.#getDate(), this.#recording];
+    const [date, rewindDate, { startDate, markers }] = [this.#getDate(), this.#getRewindDate(), this.#recording];
     const dates: Record<string, number> = {
-      ArrowLeft: date - keyStepMs, ArrowRight: date + keyStepMs, ArrowDown: date - keyStepMs, ArrowUp: date + keyStepMs, Home: startDate, End: Infinity,
-      PageUp: findAdjacentMarker(markers, date, -1)?.date ?? date, PageDown: findAdjacentMarker(markers, date, 1)?.date ?? date,
+      ArrowLeft: rewindDate - keyStepMs, ArrowRight: date + keyStepMs, ArrowDown: rewindDate - keyStepMs, ArrowUp: date + keyStepMs, Home: startDate, End: Infinity,
+      PageUp: findAdjacentMarker(markers, rewindDate, -1)?.date ?? date, PageDown: findAdjacentMarker(markers, date, 1)?.date ?? date,
     };
     if (!(event.key in dates)) return;
     event.preventDefault();
@@ -235,7 +297,7 @@ export class Timeline {
   }
 
   #seekToDeal(direction: -1 | 1): void {
-    this.#seek(this.#recording && findAdjacentMarker(this.#recording.markers, this.#getDate(), direction)?.date);
+    this.#seek(this.#recording && findAdjacentMarker(this.#recording.markers, direction < 0 ? this.#getRewindDate() : this.#getDate(), direction)?.date);
   }
 
   #seek(date: number | undefined): void {
@@ -243,9 +305,13 @@ export class Timeline {
     [this.#keyTimer, this.#isDragging] = [undefined, false];
     this.#showPreview(undefined);
     if (date === undefined || !this.#recording) return;
-    this.#chosenDate = date;
+    [this.#chosenDate, this.#lastSeek] = [date, { date, time: performance.now() }];
     this.#isSeekPending = !this.#meansLive(date);
-    if (this.#isSeekPending) this.#player.seek(date).catch(() => this.#adoptRecording(undefined)).finally(() => (this.#isSeekPending = false));
+    const handleFailure = () => {
+      this.#showNotice(unavailableNotice);
+      this.#adoptRecording(undefined);
+    };
+    if (this.#isSeekPending) this.#player.seek(date, this.#recording.broadcastID).catch(handleFailure).finally(() => (this.#isSeekPending = false));
     else this.#player.returnToLive();
     this.render();
   }

@@ -5,7 +5,7 @@ import { PlayerBase } from "../player/player.js";
 import { detectCaptions } from "./caption-detection.js";
 import type * as CaptionsModule from "./captions.js";
 import { renderDeals } from "./deals.js";
-import { parseFeed } from "./feed.js";
+import { parseFeed, replaceToken } from "./feed.js";
 import { describeStatus } from "./notices.js";
 import type * as TimelineModule from "./timeline.js";
 
@@ -15,7 +15,14 @@ const renderIntervalMs = 250;
 const thumbnailDelayMs = 800;
 
 const video = getElement("video") as HTMLVideoElement;
-const player = new (class extends PlayerBase { importReplay = importTimeline; })(video);
+const player = new (class extends PlayerBase {
+  importReplay = importTimeline;
+
+  override setToken(token: string): void {
+    super.setToken(token);
+    replaceToken(feed.channels[feed.index], token);
+  }
+})(video);
 const pageURL = new URL(location.href);
 /** A link to a moment of a recording applies to one channel, so the feed's URLs must not inherit it. */
 const [linkedDate, linkedBroadcast] = ["date", "broadcast"].map((name) => {
@@ -59,14 +66,18 @@ function playChannel(): void {
   renderPage();
 }
 
+function removeThumbnail(): void {
+  clearTimeout(thumbnailTimer);
+  video.removeAttribute("poster");
+}
+
 function changeChannel(step: number): void {
   const channel = feed.channels[feed.index + step];
   if (!channel) return;
   feed.index += step;
-  video.removeAttribute("poster");
+  removeThumbnail();
   playChannel();
   history.replaceState(null, "", channel.pageURL);
-  clearTimeout(thumbnailTimer);
   thumbnailTimer = setTimeout(() => video.src || (video.poster = channel.thumbnailURL), thumbnailDelayMs);
 }
 
@@ -83,6 +94,8 @@ function renderStatistics(): void {
 function renderPage(): void {
   const { label, notice: stateNotice = "" } = describeStatus(player.getStatus());
   const notice = `${timeline?.notice ?? ""} ${stateNotice}`.trim();
+  // A thumbnail must not outlast its show, or the access to it.
+  if (/^(ended|offline|missing|refused)$/.test(player.state)) removeThumbnail();
   getElement("state").dataset.label = label;
   setText("state", label);
   getElement("notice").hidden = !notice;
@@ -126,9 +139,10 @@ function addControls(): void {
     getElement("statistics-button").setAttribute("aria-pressed", String(!statistics.hidden));
     renderStatistics();
   };
+  const isZoomed = () => (visualViewport?.scale ?? 1) > 1.01;
   // It is undefined once a second finger has made the gesture something else, such as a zoom.
   let swipeStartY: number | undefined;
-  addEventListener("pointerdown", ({ clientY, isPrimary, target }) => (swipeStartY = isPrimary && target !== seekBar ? clientY : undefined));
+  addEventListener("pointerdown", ({ clientY, isPrimary, target }) => (swipeStartY = isPrimary && target !== seekBar && !isZoomed() ? clientY : undefined));
   addEventListener("pointerup", ({ clientY }) => {
     const distancePixels = (swipeStartY ?? clientY) - clientY;
     swipeStartY = undefined;

@@ -64,6 +64,9 @@ func (r *Router) routeReplay(request *httpserver.Request, route ReplayRouter) *h
 		}
 		return frontend.NoSuchChannelResponse
 	}
+	if target.Resource == accessCheckName {
+		return accessConfirmedResponse
+	}
 	target.Token = verifiedToken
 	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
 	viewer := &playlistRequest{

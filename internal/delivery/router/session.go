@@ -81,13 +81,16 @@ func (s *session) respond(stream httpserver.Stream, response *httpserver.Respons
 func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpserver.Request, target frontend.Target) *httpserver.Response {
 	config := &s.router.config
 	isSteering := target.Resource == hls.SteeringName && config.SteeringTTL > 0
-	if target.Resource != hls.MultivariantName && target.Resource != thumbnailName && !isSteering {
+	if target.Resource != hls.MultivariantName && target.Resource != thumbnailName && target.Resource != accessCheckName && !isSteering {
 		return frontend.UnknownPathResponse
 	}
 	var err error
 	// Only a verified token may be written into a playlist.
 	if target.Token, err = s.router.authorize(target.Token, target.Channel, request.LatestArrival); err != nil {
 		return frontend.NewAuthorizationError(err)
+	}
+	if target.Resource == accessCheckName {
+		return s.confirmAccess(stream, target)
 	}
 	if target.Resource == thumbnailName {
 		// A playlist only leads to edges, which check the access again. A thumbnail is the channel's content.
@@ -139,6 +142,8 @@ func (r *Router) lookUpChannel(request playlistRequest) *httpserver.Response {
 			fmt.Sprintf("this router does not know the rungs of channel %q: %v", request.Channel, err))
 	case !hasChannel:
 		return frontend.NewNotFound(frontend.ReasonNoSuchChannel, fmt.Sprintf("channel %q does not exist", request.Channel))
+	case request.Resource == accessCheckName:
+		return frontend.StaleCatalogResponse // The catalog lacks the channel, and so its access rules.
 	case len(ladder) == 0:
 		fields := []httpserver.Field{{Name: frontend.ReasonHeader, Value: frontend.ReasonNotLive}}
 		if endTime := r.config.GetEndTime(request.Channel); !endTime.IsZero() {

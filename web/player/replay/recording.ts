@@ -57,6 +57,9 @@ export interface RecordingSource {
 /** A server's answer that another attempt would not change. */
 export class RefusalError extends Error {}
 
+/** It is final only from a router. A CDN's signature may have expired, and one edge may have a wrong clock. */
+class AccessError extends RefusalError {}
+
 /** A request fails once it has had no bytes for this time. It exceeds the 2 s for which a busy edge queues a request. */
 const silenceTimeoutMs = 3000;
 const minRetryDelayMs = 250;
@@ -77,7 +80,7 @@ async function fetchBody(url: string, signal: AbortSignal, handleChunk: (chunk: 
   signal.addEventListener("abort", abortRequest);
   try {
     const response = await fetch(url, { ...options, referrerPolicy: "no-referrer", signal: request.signal });
-    if (!response.ok) throw new (response.status < 500 ? RefusalError : Error)((await response.text()).trim());
+    if (!response.ok) throw new (response.status === 403 ? AccessError : response.status < 500 ? RefusalError : Error)((await response.text()).trim());
     for (const reader = response.body!.getReader(); ;) {
       const { value } = await reader.read();
       signal.throwIfAborted();
@@ -170,7 +173,7 @@ export class Recording {
       try {
         return await makeRequest((directory ||= await this.#findEdges(signal)));
       } catch (error) {
-        if (signal.aborted || error instanceof RefusalError) throw error;
+        if (signal.aborted || (error instanceof RefusalError && !(directory && error instanceof AccessError))) throw error;
         if (directory === this.directory) this.#directories.shift();
       }
       if (this.directory) continue;

@@ -14,6 +14,7 @@ const maxDateErrorMs = 1000;
 
 /** While the channel plays live, a router is asked again for its newest broadcast after this time. */
 const recordingLifetimeMs = 5000;
+const lookupTimeoutMs = 10_000;
 /** A CDN keeps a window for this time. A second refusal within minRefusalIntervalMs ends the replay. */
 const indexLifetimeMs = 1000;
 const minRefusalIntervalMs = 3000;
@@ -66,8 +67,12 @@ export abstract class Replay implements Playback {
   }
 
   async describeRecording(source: RecordingSource, signal: AbortSignal): Promise<RecordingSummary> {
-    const recording = await this.findRecording(source, signal);
-    const overview = await recording.fetchOverview(signal);
+    signal.throwIfAborted();
+    const lookup = new AbortController();
+    signal.addEventListener("abort", () => lookup.abort(), { signal: lookup.signal });
+    setTimeout(() => lookup.abort(), lookupTimeoutMs);
+    const recording = await this.findRecording(source, lookup.signal);
+    const overview = await recording.fetchOverview(lookup.signal);
     const { directory } = recording;
     const getThumbnailURL = (date: number) => `${recording.directory || directory}thumbnail.jpg?date=${new Date(date).toISOString()}`;
     return { ...overview, broadcastID: recording.broadcastID, getThumbnailURL };
@@ -75,6 +80,7 @@ export abstract class Replay implements Playback {
 
   seek(recording: Recording, date: number): void {
     this.stop();
+    if (recording !== this.recording) this.#listings = [];
     [this.recording, this.targetDate] = [recording, Math.min(Math.max(date, 0), maxDate)];
   }
 

@@ -1,0 +1,18 @@
+# SECURITY-603: The page keeps showing a suspended show
+
+**Found by** using the pages as a shopper would.
+
+**Symptom.** After a takedown, a replay played its 10 s of buffer, a paused page kept its picture and deal, and the thumbnail from a swipe stayed behind the notice.
+
+**Cause.** The player learned of a takedown only from a refused playlist, and in those states it requests none. Nothing removed the poster.
+
+**Fix.** While a picture is visible and no playlist has been answered for a second or is awaited, the player requests `authorize` once a second. It asks the router, which answers 204 only from a catalog of the last 2 s,
+and also the edge while the router does not. A refusal removes the picture, the deals, the poster and the seek bar, and ends the pause, so that the page says why and keeps asking. A CDN's 403 causes a check at once.
+
+**Rejected.** A shorter buffer does nothing for a pause. An edge's `authorize` alone does not reach viewers on a CDN, and a cut-off edge answers it with 204. Hiding the picture whenever no server
+answers would blank every paused page in a tunnel. Checks during every silence would send a failed edge's whole audience to the router.
+
+**Cost.** One request a second at a router for each viewer in a replay, or paused with the page visible, so a paused page no longer sends nothing. A hidden one still does, and shows its old picture for one round trip when it returns.
+A viewer who reaches no server keeps the picture. A token that expires in a pause now ends that pause.
+
+**Tests.** `TestTakedownClearsAReplay`, `TestWatchPageStates/paused_takedown` and `/thumbnail_takedown`, `access-monitor.test.ts`, and `TestAccessCheckNeedsARecentCatalog`. `TestModerationTakesEffectInTime` times a paused page.
