@@ -46,7 +46,7 @@ the Go selector kept the credit of rungs that a shorter ladder lacks. It now dro
 
 | Symptom | Cause and fix | Test |
 |---|---|---|
-| Without Media Source Extensions, a private channel on CloudFront never played. | The page's own requests dropped the playlist's query, which has the signature. | `native-playback.test.ts` |
+| Without Media Source Extensions, a private channel on CloudFront never played. | The page's own requests dropped the playlist's query, which has the signature. They now keep it. The browser's own client must still support `EXT-X-DEFINE:QUERYPARAM`. Chromium's does not play such a playlist, and Apple's has not been run. | `native-playback.test.ts` |
 | A paused page kept requesting the recordings of earlier channels. | Only `destroy` ended `getRecording`. A load, a pause and a timeout of 10 s now do too. | `TestPauseEndsTheRequestsForARecording` |
 | Every request of the hls.js recipe missed a CDN's cache. | Its CMCD was in the query. It now leaves that out on a CDN; a header field would cost a preflight for each URL. | `recipe-edges.test.ts` |
 | `vaselka play` was not counted on a CDN. | It never passed the edge's advice to the player. | None |

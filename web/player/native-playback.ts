@@ -165,11 +165,10 @@ export class NativePlayback implements Playback {
     return `${server}${directory}${rungs[0].name}.m3u8?${query && `${query}&`}_HLS_skip=YES`;
   }
 
-  /** A CDN's signature may be in the playlist's query, which a relative URI does not inherit. */
+  /** A CDN's signature may be in the playlist's query, whose parameters a URI then names as variables (EXT-X-DEFINE:QUERYPARAM). */
   #resolveSignedURL(uri: string): string {
-    const url = new URL(uri, this.#playlistURL);
-    url.search ||= new URL(this.#playlistURL).search.slice(1).split("&").filter((parameter) => !/^(stream|_HLS_skip)=/.test(parameter)).join("&");
-    return url.href;
+    const { searchParams } = new URL(this.#playlistURL);
+    return new URL(uri.replace(/\{\$([\w-]+)\}/g, (_, name) => searchParams.get(name) ?? ""), this.#playlistURL).href;
   }
 
   #adoptShowState(show: ShowState, upstreamDelayMs: number): void {

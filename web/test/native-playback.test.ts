@@ -78,7 +78,7 @@ test("every request has the signature that the playlist's URL has in its query",
   const [video, playlistURLs] = [{ src: "", currentTime: 0, seekable: { length: 0 } }, [] as string[]];
   const fetchPlaylist = async (url: string) => {
     playlistURLs.push(url);
-    const text = url === routerURL ? multivariant.replace(rungURL, `${rungURL}?Policy=a&stream=1`) : renderPlaylist(["keyframe", "dependent", "dependent"]);
+    const text = url === routerURL ? multivariant.replace(rungURL, `${rungURL}?Policy=a&stream=1`) : renderPlaylist(["keyframe", "dependent", "dependent"]).replace("init.mp4", "init.mp4?Policy={$Policy}");
     return { ok: true, url, headers: new Map(), text: async () => text } as unknown as Response;
   };
   const fetchInitSection = context.mock.method(globalThis, "fetch", async () => ({ ok: true, arrayBuffer: async () => new ArrayBuffer(0) }));

@@ -68,12 +68,15 @@ func (s *session) ServeRequest(stream httpserver.Stream, request *httpserver.Req
 		response = s.startPlaybackRequest(stream, request, target)
 	}
 	if response != nil {
-		s.respond(stream, response)
+		s.respond(stream, target, response)
 	}
 }
 
-func (s *session) respond(stream httpserver.Stream, response *httpserver.Response) {
-	s.router.responseCount.WithLabelValues(strconv.Itoa(response.Status())).Inc()
+// respond counts no access check, whose 503 would page for a lack of edges.
+func (s *session) respond(stream httpserver.Stream, target frontend.Target, response *httpserver.Response) {
+	if target.Resource != accessCheckName {
+		s.router.responseCount.WithLabelValues(strconv.Itoa(response.Status())).Inc()
+	}
 	s.Respond(stream, response, &s.errors, time.Now())
 }
 
@@ -125,7 +128,7 @@ func (s *session) startLookup(stream httpserver.Stream, request playlistRequest)
 	go func() {
 		response := s.router.lookUpChannel(request)
 		<-s.router.lookupSemaphore
-		s.Worker.Post(func() { s.respond(stream, response) })
+		s.Worker.Post(func() { s.respond(stream, request.Target, response) })
 	}()
 	return nil
 }
