@@ -87,7 +87,11 @@ func (a *API) needsRelay(entry outputsEntry) bool {
 	return len(entry.Value.Outputs) > 0 && channel.ID == entry.Value.ChannelID && !channel.Settings.IsSuspended && state.HasWriter() && state.ChannelID == channel.ID
 }
 
+// observeRelays restarts all timeouts while this node may itself be cut off, because the relays' reports return one by one afterwards.
 func (a *outputAssigner) observeRelays(entries []outputsEntry) {
+	if !a.Outputs.IsCurrent() || !slices.ContainsFunc(a.Directory.ListNodes(topology.RoleRelay), func(relay topology.Node) bool { return a.GetReport(relay.Name) != nil }) {
+		a.moveTimes = nil
+	}
 	moveTimes := map[outputAssignment]time.Time{}
 	for _, entry := range entries {
 		assignment, moveTime := outputAssignment{entry.Key, entry.Value.Relay}, time.Now().Add(relayTimeout)

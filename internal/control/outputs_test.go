@@ -3,6 +3,7 @@ package control
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/netip"
 	"testing"
 	"time"
@@ -97,6 +98,10 @@ func TestOutputsMoveOnlyFromARelayThatDoesNotWork(t *testing.T) {
 			return f.Outputs.Cached("shop").Value.Relay.Name
 		}
 		first := runAssigner(time.Second)
+		reports := maps.Clone(f.reports)
+		clear(f.reports)
+		require.Equal(t, first, runAssigner(5*time.Second), "this node is cut off")
+		maps.Copy(f.reports, reports)
 		delete(f.reports, first)
 		require.Equal(t, first, runAssigner(time.Second))
 		second := runAssigner(2 * time.Second)

@@ -1,12 +1,15 @@
 package restream
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	gosrt "github.com/datarhei/gosrt"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -14,6 +17,8 @@ const (
 	connectTimeout, addressTimeout = 15 * time.Second, 4 * time.Second
 	// writeTimeout is how long a target may take to accept one frame.
 	writeTimeout = 15 * time.Second
+	// maxUnsentSize is half a second of the lowest rungs. Lag and writeTimeout count only what the socket has not taken.
+	maxUnsentSize = 8 << 10
 )
 
 // connection is an accepted publish. It is aborted, with whatever it has not sent, when the context of its creation ends.
@@ -38,12 +43,20 @@ func NewDialer(allowedNetworks []netip.Prefix) Dialer {
 	return Dialer{
 		Guard: Guard{AllowedNetworks: allowedNetworks, LookupAddresses: net.DefaultResolver.LookupNetIP},
 		DialTCP: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address.String())
+			return (&net.Dialer{Control: limitUnsentBytes}).DialContext(ctx, "tcp", address.String())
 		},
 		DialSRT: func(ctx context.Context, address netip.AddrPort, config gosrt.Config) (gosrt.Conn, error) {
 			return gosrt.DialWithContext(ctx, "srt", address.String(), config)
 		},
 	}
+}
+
+// limitUnsentBytes leaves the bytes in flight unlimited, which a distant target needs.
+func limitUnsentBytes(_, _ string, socket syscall.RawConn) (err error) {
+	controlError := socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
+	})
+	return cmp.Or(controlError, err)
 }
 
 // connect returns a connection that calls fail if the target ends it. fail must end ctx.

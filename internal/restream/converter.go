@@ -9,28 +9,37 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"vaselka/internal/media"
+	"vaselka/internal/media/aac"
 	"vaselka/internal/media/avc"
 	"vaselka/internal/media/fmp4"
 )
 
 const (
-	// minFrameDistance keeps the times of a track distinct in RTMP's milliseconds.
-	minFrameDistance = media.Timescale / 1000
 	// maxSubstituteTicks is how long a new connection waits for a transcoder to start the rung, which holds a lower one's pictures until then.
 	// Targets take their resolution from the first picture.
 	maxSubstituteTicks = 5 * media.Timescale
 	// minSPSSize includes the profile and the level.
 	minSPSSize = 4
+	// defaultAudioConfig is AAC LC in stereo at 48 kHz.
+	defaultAudioConfig = "\x11\x90"
 )
 
 // streamFormat has what a decoder needs for the frames that follow. It is immutable.
 type streamFormat struct {
-	rung                  media.Rung
-	sps, pps, audioConfig []byte
+	rung     media.Rung
+	sps, pps []byte
+	audio    *aac.Format
+	// isSilent reports a stream without audio. Platforms require a track, so it gets copies of silentFrame.
+	isSilent    bool
+	silentFrame media.Frame
 }
 
 func (f *streamFormat) hasVideoOf(other *streamFormat) bool {
 	return bytes.Equal(f.sps, other.sps) && bytes.Equal(f.pps, other.pps)
+}
+
+func (f *streamFormat) hasAudioOf(other *streamFormat) bool {
+	return other.audio != nil && bytes.Equal(f.audio.Config, other.audio.Config)
 }
 
 // isSubstitute reports that a transcoded rung carries a lower one.
@@ -56,10 +65,9 @@ type converter struct {
 	format       *streamFormat
 	isDecodable  bool
 	skippedTicks int64
-	// endTime is where the next record starts. nextVideoTime and nextAudioTime are the earliest for a frame.
-	endTime, nextVideoTime, nextAudioTime int64
-	// decodeLead moves decode times ahead of negative composition offsets, which neither container allows.
-	decodeLead int32
+	// previous is the header of the last record that had a packet, or nil.
+	previous *media.Header
+	timeline timeline
 }
 
 func (c *converter) convertRecord(next step) ([]packet, error) {
@@ -78,7 +86,7 @@ func (c *converter) convertRecord(next step) ([]packet, error) {
 	initSection, payload := c.initSections[c.rungIndex], []byte(nil)
 	if !isGap {
 		payload = record.PartPayload(c.rungIndex)
-	} else if placeholder, err := fmp4.NewPlaceholder(initSection); err == nil { // Interlaced video has none.
+	} else if placeholder, err := fmp4.NewPlaceholder(initSection); err == nil { // Separate color planes have none.
 		var parts [][]byte
 		partCount := max(record.Duration/media.DurationToTicks(media.PartTarget), 1)
 		for index := range partCount {
@@ -96,6 +104,7 @@ func (c *converter) convertRecord(next step) ([]packet, error) {
 	}
 	slices.SortStableFunc(frames, func(a, b media.Frame) int { return cmp.Compare(a.DecodeTime, b.DecodeTime) })
 	var packets []packet
+	continuesRun := c.isDecodable && c.previous.Timeline == record.Timeline && c.previous.DiscontinuityCount == record.DiscontinuityCount && !isGap
 	for _, frame := range frames {
 		if frame.Track != media.AudioTrack && frame.IsKeyframe {
 			if err := c.applyKeyframe(frame, record.Ladder[c.rungIndex], initSection); err != nil {
@@ -106,13 +115,15 @@ func (c *converter) convertRecord(next step) ([]packet, error) {
 			packets = append(packets, packet{frame, c.format})
 		}
 	}
-	if len(packets) == 0 && !c.isDecodable {
-		c.skippedTicks += record.Duration
+	if !slices.ContainsFunc(packets, func(next packet) bool { return next.Track != media.AudioTrack }) {
+		c.skippedTicks, c.isDecodable = c.skippedTicks+record.Duration, false
 		return nil, nil
 	}
-	c.retimePackets(packets, c.endTime-record.MediaTime)
-	c.endTime, c.isDecodable = c.endTime+record.Duration, !isGap
-	return packets, nil
+	if !continuesRun {
+		c.timeline.startRun(packets)
+	}
+	c.previous, c.isDecodable = &record.Header, !isGap
+	return c.timeline.retimePackets(packets), nil
 }
 
 // applyKeyframe takes the parameter sets of the keyframe if it has an SPS, and otherwise those of the init section.
@@ -121,7 +132,7 @@ func (c *converter) applyKeyframe(keyframe media.Frame, rung media.Rung, initSec
 	if err != nil {
 		return err
 	}
-	format, units := &streamFormat{rung, declared.Video[0].SPS, declared.Video[0].PPS, declared.AudioConfig}, avc.SplitUnits(keyframe.Data, avc.LengthSize)
+	format, units := &streamFormat{rung: rung, sps: declared.Video[0].SPS, pps: declared.Video[0].PPS}, avc.SplitUnits(keyframe.Data, avc.LengthSize)
 	if sps, pps := findUnit(units, h264.NALUTypeSPS), findUnit(units, h264.NALUTypePPS); len(sps) >= minSPSSize && pps != nil && !bytes.Equal(sps, format.sps) {
 		format.sps, format.pps = sps, pps
 	}
@@ -131,7 +142,17 @@ func (c *converter) applyKeyframe(keyframe media.Frame, rung media.Rung, initSec
 	if len(format.sps) < minSPSSize {
 		return fmt.Errorf("the SPS of rung %s has %d bytes, expected at least %d", rung.Name, len(format.sps), minSPSSize)
 	}
-	if c.isDecodable = true; c.format == nil || !format.hasVideoOf(c.format) || !bytes.Equal(format.audioConfig, c.format.audioConfig) {
+	audioConfig := declared.AudioConfig
+	if format.isSilent = audioConfig == nil; format.isSilent && c.format != nil && c.format.silentFrame.Data != nil {
+		audioConfig = c.format.audio.Config
+	} else if format.isSilent {
+		audioConfig = []byte(defaultAudioConfig)
+	}
+	if format.audio, err = aac.ParseFormat(audioConfig); err != nil {
+		return err
+	}
+	format.silentFrame = aac.BuildSilentFrame(audioConfig)
+	if c.isDecodable = true; c.format == nil || !format.hasVideoOf(c.format) || !format.hasAudioOf(c.format) || format.isSilent != c.format.isSilent {
 		c.format = format
 	}
 	return nil
@@ -142,19 +163,4 @@ func findUnit(units [][]byte, unitType h264.NALUType) []byte {
 		return units[index]
 	}
 	return nil
-}
-
-func (c *converter) retimePackets(packets []packet, offset int64) {
-	for _, converted := range packets {
-		c.decodeLead = max(c.decodeLead, -converted.CompositionOffset)
-	}
-	for index := range packets {
-		frame, nextTime, lead := &packets[index].Frame, &c.nextVideoTime, c.decodeLead
-		if frame.Track == media.AudioTrack {
-			nextTime, lead = &c.nextAudioTime, 0
-		}
-		presentationTime := frame.DecodeTime + offset + int64(frame.CompositionOffset)
-		frame.DecodeTime = max(frame.DecodeTime+offset-int64(lead), *nextTime)
-		frame.CompositionOffset, *nextTime = int32(max(presentationTime-frame.DecodeTime, 0)), frame.DecodeTime+minFrameDistance
-	}
 }

@@ -71,6 +71,9 @@ func TestOnlyThePermittedAnswersOfOneLookupAreDialed(t *testing.T) {
 func TestParseTarget(t *testing.T) {
 	for url, expected := range map[string]Target{
 		"RTMP://a.test/live2/k%20y\r\n": {scheme: "rtmp", host: "a.test", port: 1935, applicationURL: "rtmp://a.test/live2", application: "live2", streamName: "k%20y"},
+		"rtmp://a.test/live2?backup=1/key": {
+			scheme: "rtmp", host: "a.test", port: 1935, applicationURL: "rtmp://a.test/live2?backup=1", application: "live2?backup=1", streamName: "key",
+		},
 		"rtmps://[2001:db8::1]:444/a/b/key?s=1/2#3": {
 			scheme: "rtmps", host: "2001:db8::1", port: 444, applicationURL: "rtmps://[2001:db8::1]:444/a/b", application: "a/b", streamName: "key?s=1/2#3",
 		},

@@ -1,7 +1,6 @@
 package restream
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"vaselka/internal/ingest/rtmp"
-	"vaselka/internal/media/aac"
 	"vaselka/internal/transport/wait"
 )
 
@@ -76,17 +74,13 @@ func (c *rtmpConnection) writePacket(next packet) error {
 func (c *rtmpConnection) writeFormat(format *streamFormat, decodeTime int64) (err error) {
 	previous := c.format
 	if previous == nil {
-		sampleRate := 0
-		if audio, err := aac.ParseFormat(format.audioConfig); err == nil {
-			sampleRate = audio.SampleRate
-		}
-		previous, err = new(streamFormat), c.publisher.WriteMetadata(format.rung, sampleRate)
+		previous, err = new(streamFormat), c.publisher.WriteMetadata(format.rung, format.audio.SampleRate)
 	}
 	if err == nil && !format.hasVideoOf(previous) {
 		err = c.publisher.WriteVideoFormat(decodeTime, format.sps, format.pps)
 	}
-	if err == nil && format.audioConfig != nil && !bytes.Equal(format.audioConfig, previous.audioConfig) {
-		err = c.publisher.WriteAudioFormat(decodeTime, format.audioConfig)
+	if err == nil && !format.hasAudioOf(previous) {
+		err = c.publisher.WriteAudioFormat(decodeTime, format.audio.Config)
 	}
 	return err
 }

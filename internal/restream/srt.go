@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
 	gosrt "github.com/datarhei/gosrt"
@@ -87,7 +88,7 @@ func (c *srtConnection) writePacket(next packet) (err error) {
 	}
 	c.buffer.Reset()
 	if decodeTime := srtStartTime + next.DecodeTime; next.Track == media.AudioTrack {
-		err = c.muxer.WriteMPEG4Audio(c.audio, decodeTime, [][]byte{next.Data})
+		err = c.muxer.WriteMPEG4Audio(c.audio, decodeTime, [][]byte{c.format.audio.BuildADTSPayload(next.Data)})
 	} else {
 		units := slices.DeleteFunc(avc.SplitUnits(next.Data, avc.LengthSize), func(unit []byte) bool { return avc.UnitType(unit) == h264.NALUTypeAccessUnitDelimiter })
 		if next.IsKeyframe {
@@ -111,28 +112,20 @@ func (c *srtConnection) writePacket(next packet) (err error) {
 	return nil
 }
 
-// applyFormat starts a new program only if audio is added. A transport stream has the other formats in band.
+// applyFormat keeps the program, because a transport stream has its formats in band.
 func (c *srtConnection) applyFormat(format *streamFormat) error {
 	c.format = format
 	c.pacer.SetLimit(rate.Limit(max(srtPacingFactor*format.rung.Bitrate/8, minSRTRate)))
 	c.retransmissionBudget.SetLimit(c.pacer.Limit())
-	if format.audioConfig != nil {
-		codec := new(codecs.MPEG4Audio)
-		if err := codec.Unmarshal(format.audioConfig); err != nil {
-			return err
-		}
-		if c.audio == nil {
-			c.audio, c.muxer = new(mpegts.Track), nil
-		}
-		c.audio.Codec = codec
-	}
+	codec := &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{
+		Type: format.audio.ObjectType, SampleRate: format.audio.SampleRate, ChannelConfig: format.audio.GetChannelConfig(),
+	}}
 	if c.muxer != nil {
+		c.audio.Codec = codec
 		return nil
 	}
-	c.video = &mpegts.Track{Codec: &codecs.H264{}}
-	if c.muxer = (&mpegts.Writer{W: &c.buffer, Tracks: []*mpegts.Track{c.video}}); c.audio != nil {
-		c.muxer.Tracks = append(c.muxer.Tracks, c.audio)
-	}
+	c.video, c.audio = &mpegts.Track{Codec: &codecs.H264{}}, &mpegts.Track{Codec: codec}
+	c.muxer = &mpegts.Writer{W: &c.buffer, Tracks: []*mpegts.Track{c.video, c.audio}}
 	return c.muxer.Initialize()
 }
 

@@ -71,6 +71,8 @@ func ParseTarget(text string) (Target, error) {
 	if hasQuery && target.streamName != "" {
 		target.streamName += "?" + query
 	} else if hasQuery {
+		// YouTube's backup address has the key behind the application's query.
+		query, target.streamName, _ = strings.Cut(query, "/")
 		target.application += "?" + query
 	}
 	target.applicationURL = target.scheme + "://" + authority + "/" + target.application

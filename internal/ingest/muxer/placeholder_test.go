@@ -81,7 +81,7 @@ func TestStillThatNobodyCanJoinBecomesAPlaceholderWithACause(t *testing.T) {
 	}
 }
 
-func TestStillThatNobodyCanJoinBecomesAGapIfItsSPSAllowsNoGrayPicture(t *testing.T) {
+func TestStillThatNobodyCanJoinBecomesAPlaceholderInAnotherChromaFormat(t *testing.T) {
 	t.Parallel()
 	format := buildFormat(0, 1)
 	// These parameter sets describe 128x72 in 4:2:2.
@@ -93,6 +93,7 @@ func TestStillThatNobodyCanJoinBecomesAGapIfItsSPSAllowsNoGrayPicture(t *testing
 	p, err := runPipeline(t, messages)
 	require.NoError(t, err)
 	require.Zero(t, p.checkMarks(messages))
-	require.InDelta(t, 7, p.countGaps(), 1)
+	require.Zero(t, p.countGaps())
+	require.EqualValues(t, 2, p.lastRecord().DiscontinuityCount)
 	require.Contains(t, p.repairCause, "viewers can join only at a keyframe")
 }

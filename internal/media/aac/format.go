@@ -22,9 +22,12 @@ type Format struct {
 	// Codec is the value for the CODECS attribute of a playlist.
 	Codec      string
 	SampleRate int
+	// ObjectType is that of the core codec.
+	ObjectType mpeg4audio.ObjectType
 
 	samplesPerFrame int64
 	channelConfig   uint8
+	program         programConfig
 }
 
 // ParseFormat reads an AudioSpecificConfig.
@@ -47,6 +50,12 @@ func ParseFormat(encoded []byte) (*Format, error) {
 	format := &Format{
 		Config: bytes.Clone(encoded), Codec: fmt.Sprintf("mp4a.40.%d", cmp.Or(config.ExtensionType, config.Type)),
 		SampleRate: config.SampleRate, samplesPerFrame: 1024, channelConfig: config.ChannelConfig,
+	}
+	if format.ObjectType = config.Type; media.IsAACMain(encoded) {
+		format.ObjectType = mpeg4audio.ObjectType(encoded[0] >> 3)
+	}
+	if config.ChannelConfig == 0 {
+		format.program = parseProgramConfig(encoded, &config)
 	}
 	if config.FrameLengthFlag {
 		format.samplesPerFrame = 960

@@ -13,6 +13,13 @@ const (
 	referenceUnitFlags = 0x60
 )
 
+// grayMacroblocks has, by chroma_format_idc, a macroblock of Intra 16x16 with DC prediction, no change of quantizer and no coefficient.
+// Only subsampled chroma has a prediction mode, and each plane of 4:4:4 has a block of DC coefficients.
+var grayMacroblocks = [...]struct {
+	code     uint64
+	bitCount int
+}{{0b00100_1_1, 7}, {0b00100_1_1_1, 8}, {0b00100_1_1_1, 8}, {0b00100_1_111, 9}}
+
 // BuildGrayPicture returns a mid-gray IDR access unit for the given SPS.
 // Consecutive pictures need different values of pictureID.
 func BuildGrayPicture(spsUnit []byte, pictureID int) ([]byte, error) {
@@ -21,9 +28,12 @@ func BuildGrayPicture(spsUnit []byte, pictureID int) ([]byte, error) {
 		return nil, err
 	}
 	macroblockCount := (int(sps.PicWidthInMbsMinus1) + 1) * (int(sps.PicHeightInMapUnitsMinus1) + 1)
-	if !sps.FrameMbsOnlyFlag || sps.ChromaFormatIdc != 1 || macroblockCount < 1 || macroblockCount > maxMacroblockCount ||
+	if !sps.FrameMbsOnlyFlag {
+		macroblockCount *= 2 // A map unit has one macroblock of each field.
+	}
+	if sps.SeparateColourPlaneFlag || int(sps.ChromaFormatIdc) >= len(grayMacroblocks) || macroblockCount < 1 || macroblockCount > maxMacroblockCount ||
 		max(sps.frameNumberBitCount(), sps.orderCountBitCount()) > maxCounterBitCount {
-		return nil, errors.New("the H.264 SPS is not that of progressive 4:2:0 video")
+		return nil, errors.New("the H.264 SPS has separate color planes, or a value out of range")
 	}
 	return AppendUnits(nil, buildPPS(generatedPictureSetID, sps), buildGraySlice(sps, pictureID, macroblockCount)), nil
 }
@@ -41,11 +51,13 @@ func buildPPS(id int, sps *SPS) []byte {
 }
 
 func buildGraySlice(sps *SPS, pictureID, macroblockCount int) []byte {
-	// The macroblock is Intra 16x16 with DC prediction, no change of quantizer and no coefficient.
-	const sliceTypeI, macroblockCode, macroblockBitCount = 7, 0b00100_1_1_1, 8
+	const sliceTypeI = 7
 	writer := &BitWriter{Buffer: []byte{referenceUnitFlags | byte(h264.NALUTypeIDR)}}
 	writer.WriteUnsigned(0, sliceTypeI, generatedPictureSetID)
 	writer.WriteBits(0, sps.frameNumberBitCount())
+	if !sps.FrameMbsOnlyFlag {
+		writer.WriteBits(0, 1) // field_pic_flag
+	}
 	writer.WriteUnsigned(pictureID)
 	if sps.PicOrderCntType == 0 {
 		writer.WriteBits(0, sps.orderCountBitCount())
@@ -54,6 +66,12 @@ func buildGraySlice(sps *SPS, pictureID, macroblockCount int) []byte {
 	}
 	writer.WriteBits(0, 2) // no_output_of_prior_pics_flag, long_term_reference_flag
 	writer.WriteSigned(0)  // slice_qp_delta
-	writer.WriteRepeated(macroblockCode, macroblockBitCount, macroblockCount)
+	if macroblock := grayMacroblocks[sps.ChromaFormatIdc]; sps.MbAdaptiveFrameFieldFlag {
+		for range macroblockCount / 2 { // Each pair starts with mb_field_decoding_flag.
+			writer.WriteBits(macroblock.code<<macroblock.bitCount|macroblock.code, 1+2*macroblock.bitCount)
+		}
+	} else {
+		writer.WriteRepeated(macroblock.code, macroblock.bitCount, macroblockCount)
+	}
 	return writer.Finish()
 }
