@@ -17,6 +17,9 @@ type DateClock struct {
 	WriterName string        `json:"writer"`
 	MinOffset  time.Duration `json:"min_offset_nanoseconds"`
 	MaxOffset  time.Duration `json:"max_offset_nanoseconds"`
+	// BootID names the writer's process, whose monotonic clock read 0 at ZeroTimeMilliseconds on that wall clock. Both are 0 if they are unknown.
+	BootID               uint64 `json:"boot_id,omitempty,string"`
+	ZeroTimeMilliseconds int64  `json:"zero_time_milliseconds,omitempty"`
 }
 
 // Supersedes reports whether the source has replaced an encoder whose newest part has committedSequence, or 0 if it has none.

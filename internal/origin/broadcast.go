@@ -113,6 +113,9 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		current := time.Now()
 		return current.Round(0).Sub(now) - current.Sub(now) // Round removes the monotonic reading.
 	}}
+	config.Clocks.BootID, config.Clocks.FindZeroTime = service.config.Self.BootID, func(bootID uint64) (time.Time, time.Duration) {
+		return writer.ProcessClocks[bootID].ZeroTime, writer.ProcessClocks[bootID].MaxError
+	}
 	resumed, err := packager.New(config, now)
 	if err != nil {
 		return nil, err

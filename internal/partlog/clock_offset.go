@@ -10,7 +10,9 @@ const clockOffsetRetention = time.Hour
 
 // peerClock is how far another origin's wall clock was ahead of this node's. Nothing in the protocol depends on it.
 type peerClock struct {
-	offset     time.Duration
+	offset time.Duration
+	// zeroTime is the result of readZeroTime then, and reveals a later step of this node's wall clock.
+	zeroTime   time.Time
 	measuredAt time.Duration
 }
 
@@ -23,7 +25,7 @@ func (n *Node) measurePeerClock(p *peer, pong *Message) {
 	if offset.Abs() <= delayLimit {
 		offset = 0
 	}
-	n.peerClocks[p.Name] = peerClock{offset: offset, measuredAt: p.answeredAt}
+	n.peerClocks[p.Name] = peerClock{offset: offset, zeroTime: n.readZeroTime(), measuredAt: p.answeredAt}
 }
 
 func (n *Node) expirePeerClocks() {
@@ -33,9 +35,12 @@ func (n *Node) expirePeerClocks() {
 
 // listClockOffsets returns a WriterInfo.ClockOffsets.
 func (n *Node) listClockOffsets() map[string]time.Duration {
-	offsets := map[string]time.Duration{n.self.Name: 0}
+	zeroTime, offsets := n.readZeroTime(), map[string]time.Duration{n.self.Name: 0}
 	for name, clock := range n.peerClocks {
 		offsets[name] = clock.offset
+		if step := zeroTime.Sub(clock.zeroTime); step.Abs() > delayLimit {
+			offsets[name] -= step
+		}
 	}
 	return offsets
 }

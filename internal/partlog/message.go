@@ -187,6 +187,8 @@ type Message struct {
 	HasOwnRecords bool
 	// IsReversed is set by the receiver's Environment if the message arrived on a connection that the receiver had opened. It is not encoded.
 	IsReversed bool
+	// MemberClock, in a TypeFenceReply with Members, is what the clock of that process reads.
+	MemberClock time.Duration
 }
 
 // visitFields defines the encoding of everything but Type and the record's payload.
@@ -220,6 +222,7 @@ func (m *Message) visitFields(f *codec.Fields) {
 	f.Bool(27, &m.IsRegionUnfit)
 	f.Bool(28, &m.IsDiskLagging)
 	f.Bool(35, &m.HasOwnRecords)
+	f.Duration(45, &m.MemberClock, time.Microsecond)
 }
 
 func (m *Member) visitFields(f *codec.Fields) {

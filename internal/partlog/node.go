@@ -50,6 +50,8 @@ type Node struct {
 	peers []*peer
 	// peerClocks outlasts the peers.
 	peerClocks map[string]peerClock
+	// processClocks is keyed by boot ID.
+	processClocks map[uint64]clockSample
 	// origins are the registered ones, and load is this node's own.
 	origins []topology.Node
 	load    Load
@@ -103,6 +105,7 @@ func NewNode(config Config) *Node {
 		channelsByName: map[string]*channel{},
 		peersByName:    map[string]*peer{},
 		peerClocks:     map[string]peerClock{},
+		processClocks:  map[uint64]clockSample{},
 		regionGrants:   regionGrants{grantedAt: map[string]time.Duration{}, revocations: map[Member]epochRevocation{}},
 		congestion:     congestion{progressAt: map[string]time.Duration{}},
 		fetcher:        fetcher{timedOutAt: map[string]time.Duration{}},
@@ -132,6 +135,7 @@ func (n *Node) Tick() {
 		n.adoptAbandonedChannels()
 		n.endUnusedWatches()
 		n.expirePeerClocks()
+		n.expireProcessClocks()
 	}
 	n.updateRegionFitness()
 	n.expireAbsenceChecks()
@@ -159,6 +163,7 @@ func (n *Node) Tick() {
 // Receive handles a message from another node or from this one.
 func (n *Node) Receive(message *Message) {
 	n.observeSender(message)
+	n.observeClocks(message)
 	switch message.Type {
 	case TypePing:
 		pong := &Message{Type: TypePong, Capacity: n.config.Capacity, Load: n.load, Probe: message.Probe}

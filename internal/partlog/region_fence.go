@@ -49,6 +49,7 @@ func (n *Node) handleFenceRequest(request *Message) {
 	if !isSilent {
 		response.Status = StatusRefused
 	}
+	n.addMemberClock(request, response)
 	n.reply(request, response)
 }
 
@@ -157,7 +158,7 @@ func (t *takeover) sendFenceRequests(members []Member) {
 			epoch = state.RegionLease.Epoch
 		}
 		for _, arbiter := range state.RegionLease.Arbiters {
-			n.send(arbiter.Name, &Message{Type: TypeFenceRequest, Key: t.key, TargetBootID: arbiter.BootID, Members: members, Index: epoch})
+			n.send(arbiter.Name, &Message{Type: TypeFenceRequest, Key: t.key, TargetBootID: arbiter.BootID, Members: members, Index: epoch, Probe: Probe{SentAt: now}})
 		}
 	}
 }

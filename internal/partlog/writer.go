@@ -40,6 +40,8 @@ type WriterInfo struct {
 	Broadcast
 	// ClockOffsets holds, by name, how far the wall clocks of origins were ahead of this node's, as far as it had measured them.
 	ClockOffsets map[string]time.Duration
+	// ProcessClocks is keyed by boot ID, and includes this process.
+	ProcessClocks map[uint64]ProcessClock
 	// Region is this node's.
 	Region string
 	// FencedDuration is a lower bound on the time from the last commit in a lost region to the start of this writer, or 0.
@@ -112,7 +114,7 @@ func (c *channel) startWriter(fencedDuration time.Duration) {
 		WriterInfo: WriterInfo{
 			Channel: c.name, ChannelID: state.ChannelID, Timeline: state.Timeline, FirstSequence: state.FirstSequence, Last: last,
 			ChannelFirstSequence: state.ChannelFirstSequence, ClockOffsets: c.node.listClockOffsets(), Region: state.Region, FencedDuration: fencedDuration,
-			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Broadcast: state.Broadcast,
+			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Broadcast: state.Broadcast, ProcessClocks: c.node.listProcessClocks(),
 		},
 		node: c.node, channel: c, newestStreamKeyID: state.StreamKeyID, newestSource: state.Source, isUnlisted: state.Phase == PhaseUnlisted,
 		queueStart: state.FirstIndex, committedCount: state.FirstIndex, lastCommitted: last, lastAppended: last,

@@ -87,14 +87,23 @@ func (p *Packager) findBroadcastOffsets() offsetRange {
 	if measured := p.findMeasuredOffsets(); measured.isKnown {
 		return measured
 	}
+	minOffset, hasRecord := p.findMinInheritedOffset()
+	if !hasRecord {
+		return offsetRange{}
+	}
+	return offsetRange{true, minOffset, math.MaxInt64}
+}
+
+// findMinInheritedOffset returns how far the clock of the inherited record's date was ahead, if no time has passed since that record.
+func (p *Packager) findMinInheritedOffset() (offset time.Duration, hasRecord bool) {
 	inherited := p.config.Last
 	if inherited == nil && len(p.config.InheritedLadder) > 0 && p.config.FindLostRecord != nil {
 		inherited = p.config.FindLostRecord()
 	}
 	if inherited == nil {
-		return offsetRange{}
+		return 0, false
 	}
-	return offsetRange{true, inherited.CaptureDate.Add(inherited.SourceDelay).Sub(p.startTime), math.MaxInt64}
+	return inherited.CaptureDate.Add(inherited.SourceDelay).Sub(p.startTime), true
 }
 
 // retireSessionClock is called before another session replaces the current one.

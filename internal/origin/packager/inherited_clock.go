@@ -15,12 +15,26 @@ type WriterClocks struct {
 	Offsets map[string]time.Duration
 	// ReadStep, unless it is nil, returns how far this node's wall clock has stepped ahead of the Packager's clock.
 	ReadStep func() time.Duration
+	// BootID is this writer's. FindZeroTime, unless it is nil, returns the time on the Packager's clock at which the monotonic clock
+	// of a process read 0, or the zero time if that is unknown.
+	BootID       uint64
+	FindZeroTime func(bootID uint64) (zeroTime time.Time, maxError time.Duration)
+}
+
+func (c *WriterClocks) findZeroTime(bootID uint64) (zeroTime time.Time, maxError time.Duration) {
+	if c.FindZeroTime == nil || bootID == 0 {
+		return time.Time{}, 0
+	}
+	return c.FindZeroTime(bootID)
 }
 
 // recordedClock is a record's description of the clock of its dates, relative to the wall clock of its writer.
 type recordedClock struct {
 	writerName string
 	offsets    offsetRange
+	// These are as in media.DateClock.
+	bootID               uint64
+	zeroTimeMilliseconds int64
 }
 
 func (r offsetRange) add(offset time.Duration) offsetRange {
@@ -42,11 +56,15 @@ func (p *Packager) findCurrentOffsets() offsetRange {
 
 // describeClock returns the recordedClock of the next record.
 func (p *Packager) describeClock() recordedClock {
-	offsets := p.findCurrentOffsets()
-	if readStep := p.config.Clocks.ReadStep; readStep != nil {
-		offsets = offsets.add(-readStep())
+	clocks, step := &p.config.Clocks, time.Duration(0)
+	if clocks.ReadStep != nil {
+		step = clocks.ReadStep()
 	}
-	return recordedClock{p.config.Clocks.NodeName, offsets}
+	clock := recordedClock{writerName: clocks.NodeName, offsets: p.findCurrentOffsets().add(-step)}
+	if zeroTime, _ := clocks.findZeroTime(clocks.BootID); !zeroTime.IsZero() {
+		clock.bootID, clock.zeroTimeMilliseconds = clocks.BootID, zeroTime.Add(step).UnixMilli()
+	}
+	return clock
 }
 
 // DescribeDateClock returns the Clock for a Source that has just changed.
@@ -55,7 +73,9 @@ func (p *Packager) DescribeDateClock() media.DateClock {
 	if !clock.offsets.isKnown {
 		return media.DateClock{}
 	}
-	return media.DateClock{WriterName: clock.writerName, MinOffset: clock.offsets.lower, MaxOffset: clock.offsets.upper}
+	return media.DateClock{
+		WriterName: clock.writerName, MinOffset: clock.offsets.lower, MaxOffset: clock.offsets.upper, BootID: clock.bootID, ZeroTimeMilliseconds: clock.zeroTimeMilliseconds,
+	}
 }
 
 func (c *recordedClock) visitFields(f *codec.Fields) {
@@ -63,6 +83,8 @@ func (c *recordedClock) visitFields(f *codec.Fields) {
 	f.Bool(2, &c.offsets.isKnown)
 	f.Duration(3, &c.offsets.lower, time.Millisecond)
 	f.Duration(4, &c.offsets.upper, time.Millisecond)
+	codec.Uint(f, 5, &c.bootID)
+	codec.Int(f, 6, &c.zeroTimeMilliseconds)
 }
 
 // findRecordedClock returns that of the record which precedes this Packager, in its timeline or in a lost one.
@@ -70,7 +92,7 @@ func (p *Packager) findRecordedClock() recordedClock {
 	if lost := p.loadLostState(); lost != nil {
 		p.recordedClock = lost.recordedClock
 	} else if clock := p.config.InheritedSource.Clock; p.recordedClock.writerName == "" && clock.WriterName != "" {
-		p.recordedClock = recordedClock{clock.WriterName, offsetRange{true, clock.MinOffset, clock.MaxOffset}}
+		p.recordedClock = recordedClock{clock.WriterName, offsetRange{true, clock.MinOffset, clock.MaxOffset}, clock.BootID, clock.ZeroTimeMilliseconds}
 	}
 	return p.recordedClock
 }
@@ -81,10 +103,30 @@ func (p *Packager) findMeasuredOffsets() offsetRange {
 		return p.broadcastOffsets
 	}
 	recorded := p.findRecordedClock()
-	if offset, isMeasured := p.config.Clocks.Offsets[recorded.writerName]; isMeasured && recorded.offsets.isKnown {
+	if !recorded.offsets.isKnown {
+		return offsetRange{}
+	}
+	if zeroTime, maxError := p.config.Clocks.findZeroTime(recorded.bootID); !zeroTime.IsZero() {
+		if offset := time.UnixMilli(recorded.zeroTimeMilliseconds).Sub(zeroTime); offset.Abs() > maxError {
+			return recorded.offsets.add(offset.Round(time.Millisecond))
+		}
+		return recorded.offsets
+	}
+	if offset, isMeasured := p.config.Clocks.Offsets[recorded.writerName]; isMeasured && p.isOffsetPlausible(recorded, offset) {
 		return recorded.offsets.add(offset)
 	}
 	return offsetRange{}
+}
+
+// isOffsetPlausible judges the offset of a wall clock that may have been set since it dated the record, as by a restart. Either that
+// offset was the writer's too, or the clocks agreed. The one that gives the shorter possible outage is believed.
+func (p *Packager) isOffsetPlausible(recorded recordedClock, offset time.Duration) bool {
+	minOffset, hasRecord := p.findMinInheritedOffset()
+	if offset == 0 || !hasRecord {
+		return offset == 0 || recorded.bootID == 0
+	}
+	outageIfAgreed := recorded.offsets.upper - minOffset
+	return outageIfAgreed+offset >= -minDateShift && (offset < 0 || outageIfAgreed < -minDateShift)
 }
 
 // estimateDateOffset returns the dateOffset of a session that has no frame yet. Writers whose clocks were not compared are taken to agree.

@@ -15,14 +15,21 @@ func TestSuccessorContinuesTheDatesWhateverTheClocksRead(t *testing.T) {
 	for name, test := range map[string]struct {
 		firstSkew, step, successorSkew, nextIngestSkew time.Duration
 		losesTimeline, losesRecords                    bool
+		// laterStep changes the first node's wall clock after its last record. With isProcessMeasured, the successor has met its process.
+		laterStep         time.Duration
+		isProcessMeasured bool
 	}{
-		"origins ahead of the ingest node": {firstSkew: skew, successorSkew: skew},
-		"successor ahead":                  {successorSkew: skew},
-		"successor behind":                 {successorSkew: -skew},
-		"first writer corrected":           {firstSkew: skew, step: -skew},
-		"both new nodes ahead":             {successorSkew: skew, nextIngestSkew: skew},
-		"new timeline ahead":               {successorSkew: skew, nextIngestSkew: skew, losesTimeline: true},
-		"all stores lost":                  {firstSkew: -skew, successorSkew: skew, nextIngestSkew: skew, losesTimeline: true, losesRecords: true},
+		"origins ahead of the ingest node":  {firstSkew: skew, successorSkew: skew},
+		"successor ahead":                   {successorSkew: skew},
+		"successor behind":                  {successorSkew: -skew},
+		"first writer corrected":            {firstSkew: skew, step: -skew},
+		"both new nodes ahead":              {successorSkew: skew, nextIngestSkew: skew},
+		"new timeline ahead":                {successorSkew: skew, nextIngestSkew: skew, losesTimeline: true},
+		"first node restarted ahead":        {laterStep: skew},
+		"first node restarted behind":       {laterStep: -skew},
+		"small step after the last record":  {step: skew, laterStep: -2 * time.Second, successorSkew: skew, isProcessMeasured: true},
+		"process measured without a record": {firstSkew: skew, laterStep: skew, losesTimeline: true, losesRecords: true, isProcessMeasured: true},
+		"all stores lost":                   {firstSkew: -skew, successorSkew: skew, nextIngestSkew: skew, losesTimeline: true, losesRecords: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			host := &movingHost{t: t, now: epoch, transitDelay: 2 * time.Millisecond}
@@ -32,13 +39,21 @@ func TestSuccessorContinuesTheDatesWhateverTheClocksRead(t *testing.T) {
 				host.packager, err = packager.New(config, host.now.Add(writerSkew))
 				require.NoError(t, err)
 			}
-			startWriter(packager.Config{Clocks: packager.WriterClocks{NodeName: "first", ReadStep: func() time.Duration { return test.step }}}, test.firstSkew)
+			findZeroTime := func(uint64) (time.Time, time.Duration) { return epoch.Add(host.writerSkew - time.Hour), 0 }
+			first := packager.WriterClocks{NodeName: "first", ReadStep: func() time.Duration { return test.step }}
+			if test.laterStep != 0 {
+				first.BootID, first.FindZeroTime = 1, findZeroTime
+			}
+			startWriter(packager.Config{Clocks: first}, test.firstSkew)
 			host.startSession(0)
 			host.publish(0, 2, func() {})
 
 			host.now = host.now.Add(outage)
-			last, offsets := host.last, map[string]time.Duration{"first": test.firstSkew + test.step - test.successorSkew}
+			last, offsets := host.last, map[string]time.Duration{"first": test.firstSkew + test.step + test.laterStep - test.successorSkew}
 			config := packager.Config{Last: last, Clocks: packager.WriterClocks{Offsets: offsets}}
+			if test.isProcessMeasured {
+				config.Clocks.FindZeroTime = findZeroTime
+			}
 			if test.losesTimeline {
 				config.Last, config.InheritedLadder, config.FindLostRecord = nil, last.Ladder, func() *media.Header { return last }
 			}

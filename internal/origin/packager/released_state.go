@@ -35,7 +35,7 @@ func decodePositionalState(decoder *codec.Decoder, version uint64) (s resumeStat
 		s.shift, s.hasRecentAudio, s.hasUnmarkedAudioLoss = readMilliseconds(), decoder.Bool(), decoder.Bool()
 	}
 	if decoder.HasMore() {
-		s.recordedClock = recordedClock{decoder.Text(), offsetRange{decoder.Bool(), readMilliseconds(), readMilliseconds()}}
+		s.recordedClock = recordedClock{writerName: decoder.Text(), offsets: offsetRange{decoder.Bool(), readMilliseconds(), readMilliseconds()}}
 	}
 	if s.format.DecodeDisplays(decoder); decoder.HasMore() {
 		s.restatementMask = decoder.Uint()
