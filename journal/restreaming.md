@@ -67,5 +67,5 @@ This is the state at `27bc0500`.
 | The relay is cut off from the writer | Reconnects once, when that has lasted 6 s |
 | Another target is slow or down | Is not affected. One that accepts nothing for 15 s is disconnected, and so is an SRT listener that requests retransmissions at over four times the bitrate and 20 Mbit/s. |
 | etcd has no quorum | Keeps its connection, and can reconnect. No output starts, changes or moves. |
-| The relay is cut off from the control nodes, but not from the writer | Gets a second connection from another relay after about 3 s. The first relay stops 6 s after the cut, and until then can reconnect, or send a deleted output. If the writer lacks etcd too, only a suspension that reaches it stops that relay. |
+| The relay is cut off from the control nodes, but not from the writer | Gets a second connection from another relay after about 3 s. The first relay stops 6 s after the cut, and until then can reconnect, or send a deleted output. If the writer lacks etcd too, it stops once it reaches its successor. |
 | The channel is suspended or deleted | Is disconnected within 2 s, and gets none of the media that waited for it |

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/node/config"
@@ -40,9 +41,30 @@ func (o outputNetworks) parse() (networks []netip.Prefix, err error) {
 // addOutputs makes a relay send the outputs that are assigned to it.
 func (n *Node) addOutputs(tree *fanout.Node, allowedNetworks []netip.Prefix) {
 	outputs := metadata.NewOutputs(n.etcd)
-	service := restream.NewService(n.ctx, restream.Config{
+	var service *restream.Service
+	// Only a relay that lacks etcd follows the others' reports.
+	listOtherRelays := func() []topology.Node {
+		if outputs.IsCurrent() {
+			return nil
+		}
+		return slices.DeleteFunc(slices.Clone(n.directory.ListNodes(topology.RoleRelay)), func(relay topology.Node) bool { return relay.Name == n.self.Name })
+	}
+	reports := status.NewCollector(func() []topology.Node {
+		if service.IsIdle() {
+			return nil
+		}
+		return listOtherRelays()
+	}, n.peerDialer)
+	n.addTask(reports.Run)
+	service = restream.NewService(n.ctx, restream.Config{
 		Self: n.self, Dialer: restream.NewDialer(allowedNetworks), Watch: tree.Watch, Logger: n.logger, Registerer: n.registry,
 		GetAssignmentTime: outputs.ConfirmationTime,
+		HasSuccessor: func(channelName string) bool {
+			return slices.ContainsFunc(listOtherRelays(), func(relay topology.Node) bool {
+				report := reports.Report(relay.Name)
+				return report != nil && report.CacheRevision > outputs.Revision() && report.HasOutputsOf(channelName)
+			})
+		},
 		ConfirmAssignments: func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, outputHandoverTimeout)
 			defer cancel()

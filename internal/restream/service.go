@@ -39,8 +39,10 @@ type Config struct {
 	ConfirmAssignments func(context.Context)
 	// GetAssignmentTime returns the time up to which SetOutputs has had every change. It must not block.
 	GetAssignmentTime func() time.Time
-	Logger            *slog.Logger
-	Registerer        prometheus.Registerer
+	// HasSuccessor reports whether a relay that has seen later changes sends the channel's outputs. It must not block.
+	HasSuccessor func(channelName string) bool
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 type metrics struct {
@@ -128,7 +130,7 @@ type channel struct {
 	// outputs is keyed by ID, and guarded by Service.mutex.
 	outputs map[string]*output
 	view    atomic.Pointer[sharedView]
-	// writerEtcdTime is when the writer was last known to reach etcd. It belongs to publishView.
+	// writerEtcdTime is when the writer or a successor was last known to reach etcd. It belongs to publishView.
 	writerEtcdTime time.Time
 }
 
@@ -158,6 +160,9 @@ func (c *channel) publishView(view fanout.View) {
 	previous, next := c.loadView(), &sharedView{replaced: make(chan struct{})}
 	if !view.WriterLacksEtcd && view.ConfirmedAt.After(c.writerEtcdTime) && len(view.Window) > 0 {
 		c.writerEtcdTime = view.ConfirmedAt
+	}
+	if c.HasSuccessor(c.name) { // etcd has had a quorum, although the writer may lack it too.
+		c.writerEtcdTime = time.Now()
 	}
 	isIsolated := !c.writerEtcdTime.IsZero() && c.writerEtcdTime.Sub(c.GetAssignmentTime()) > isolationTimeout
 	if next.isOffAir = view.IsAbsent || view.IsTakenDown || view.IsDeleted || isIsolated; !next.isOffAir && view.ChannelID == c.id {

@@ -61,6 +61,7 @@ type testRelay struct {
 	demandedRungs media.RungSet
 	// etcdLossTime is zero while the relay reaches etcd.
 	etcdLossTime time.Time
+	hasSuccessor bool
 	sessions     map[string][]*testSession
 	// readDelays has the time that a server takes for each frame.
 	readDelays map[string]time.Duration
@@ -77,6 +78,7 @@ func runRelay(t *testing.T, test func(*testRelay)) {
 		r.service = NewService(t.Context(), Config{
 			Self: topology.Node{Name: "relay"}, ConfirmAssignments: func(context.Context) {}, Logger: slog.New(slog.DiscardHandler),
 			GetAssignmentTime: func() time.Time { return cmp.Or(r.etcdLossTime, time.Now()) }, // changeView holds the mutex.
+			HasSuccessor:      func(string) bool { return r.hasSuccessor },
 			Watch: func(_ string, onChange func(fanout.View)) func() {
 				r.changeView(func(*fanout.View) { r.onChange = onChange })
 				return func() {}
@@ -315,6 +317,21 @@ func TestRelayWithoutEtcdStopsOnlyIfTheWriterHasIt(t *testing.T) {
 		r.update(func() { r.etcdLossTime = time.Time{} })
 		r.broadcastSeconds(2)
 		require.Equal(t, status.OutputLive, r.getHealth("first").State)
+	})
+}
+
+func TestRelayWithoutEtcdYieldsToItsSuccessorAlsoIfTheWriterLacksEtcd(t *testing.T) {
+	runRelay(t, func(r *testRelay) {
+		r.assignOutputs("first")
+		r.broadcastSeconds(2)
+		r.changeView(func(view *fanout.View) { r.etcdLossTime, view.WriterLacksEtcd = time.Now(), true })
+		r.broadcastSeconds(7)
+		require.False(t, r.getOnlySession("first").isClosed)
+		for _, hasSuccessor := range []bool{true, false} { // The output is deleted at the successor.
+			r.update(func() { r.hasSuccessor = hasSuccessor })
+			r.broadcastSeconds(3)
+			require.True(t, r.getOnlySession("first").isClosed)
+		}
 	})
 }
 

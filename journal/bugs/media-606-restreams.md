@@ -1,6 +1,6 @@
 # MEDIA-606: restreams drifted, stepped back, lacked audio or a key, or were live while nothing arrived
 
-**Found by** independent tests of hosts, of reports, of specifications and of the recorded history.
+**Found by** independent tests of hosts, of reports, of specifications, of clients and of the recorded history.
 
 | Find | Symptom | Cause | Fix | Test |
 |---|---|---|---|---|
@@ -12,7 +12,9 @@
 | C3 | A stopped target was `live` for 57 s. | The socket's buffer took 1 MB. | `TCP_NOTSENT_LOWAT` is 8 KiB. The target was `slow` after 5 to 6 s, and disconnected after 15 to 16 s. | `TestSocketHoldsLittleThatTheTargetHasNotAccepted` |
 | S9 | `live2?backup=1/KEY` published no key. | The URL was cut at `?` first. | A `/` in an application's query starts the stream's name. | `TestParseTarget` |
 | H9 | A control node that returned from a partition moved the outputs of healthy relays. | Their timeouts had run during its own absence. | The timeouts restart while it hears no relay, or lacks etcd. | `TestOutputsMoveOnlyFromARelayThatDoesNotWork` |
+| T6 | A relay without etcd sent beside its successor, and after a deletion, if the origins lacked etcd too. | Only the writer could show it that etcd had a quorum. | It follows the other relays' reports meanwhile, and yields to one that has its outputs at a later revision. | `TestRelayWithoutEtcdYieldsToItsSuccessorAlsoIfTheWriterLacksEtcd` |
 
 **Rejected.** A small `SO_SNDBUF` would also limit the bytes in flight, and so the bitrate to a distant target. A new version of the program map would leave receivers that read only the first one without audio.
 
-**Cost.** A custom layout adds about 9 bytes to each audio frame over SRT, and silence about 2 kbit/s. H.264 with separate color planes, which ffmpeg does not decode, still has no gray picture.
+**Cost.** A custom layout adds about 9 bytes to each audio frame over SRT, and silence about 2 kbit/s. H.264 with separate color planes, which ffmpeg does not decode, still has no gray picture. Relays may read each other's reports.
+A relay that has no successor, and lacks etcd together with the writer, cannot learn of a deletion, which answers 202.

@@ -41,7 +41,7 @@ var policy = map[topology.Role]struct {
 	},
 	relay: {
 		metadata.Permissions{ReadTables: []string{"nodes", "regions", "roster/origin", "outputs"}},
-		services{"fanout-media": {origin, relay}, "fanout-barrier": {origin, relay}},
+		services{"fanout-media": {origin, relay}, "fanout-barrier": {origin, relay}, "status": {relay}},
 	},
 	edge: {
 		metadata.Permissions{ReadTables: []string{"nodes/upstream", "regions", "roster/origin", "broadcasts", "catalog", "pathways"}},

@@ -1,5 +1,7 @@
 package status
 
+import "strings"
+
 // OutputState is the health of one output of a channel.
 type OutputState string
 
@@ -24,6 +26,16 @@ type Output struct {
 	// ConnectionCount and SentSize count from the time at which the relay took the output.
 	ConnectionCount int   `json:"connection_count"`
 	SentSize        int64 `json:"sent_bytes"`
+}
+
+// HasOutputsOf reports whether the node is assigned any output of the channel.
+func (r *Report) HasOutputsOf(channelName string) bool {
+	for key := range r.Outputs {
+		if strings.HasPrefix(key, FormatOutputKey(channelName, "")) {
+			return true
+		}
+	}
+	return false
 }
 
 // FormatOutputKey returns a key of Report.Outputs.
