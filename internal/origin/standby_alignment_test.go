@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 )
 
 // startClocklessHost publishes as an ingest node does that gets each frame latency after its capture, and takes that for estimatedDelay.
-func (c *channel) startClocklessHost(isBackup bool, showStartTime time.Time, latency, estimatedDelay time.Duration) *liveHost {
+func (c *channel) startClocklessHost(isBackup bool, firstHash uint32, showStartTime time.Time, latency, estimatedDelay time.Duration) *liveHost {
 	h := &liveHost{host: &host{t: c.t, session: encoder.NewSession(c.name, rand.Uint64()|1, showStartTime)}}
 	config := native.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.Format(), SessionID: h.session.ID, IsBackup: isBackup, HasDates: true}
 	config.Format.Video, config.PeerDialer = config.Format.Video[:1], memnet.NewDialer(c.cluster.etcd.TLSConfig)
@@ -35,7 +36,7 @@ func (c *channel) startClocklessHost(isBackup bool, showStartTime time.Time, lat
 		for ; wait.Sleep(ctx, time.Until(h.session.CaptureTime(h.nextIndex).Add(latency))); h.nextIndex++ {
 			frame := h.session.BuildFrame(0, h.nextIndex)
 			frame.CaptureTime = time.Now().Add(-estimatedDelay)
-			h.AddSignature(native.Signature{SourceDelay: delay, Fingerprints: []native.Fingerprint{{Hash: uint32(h.nextIndex), Age: estimatedDelay}}})
+			h.AddSignature(native.Signature{SourceDelay: delay, Fingerprints: []native.Fingerprint{{Hash: firstHash + uint32(h.nextIndex), Age: estimatedDelay}}})
 			if h.WriteFrames(frame) != nil {
 				return
 			}
@@ -73,8 +74,8 @@ func TestSwitchRepeatsNoFrameAndKeepsTheDates(t *testing.T) {
 				t.Parallel()
 				memnet.RunTest(t, func(t *testing.T) {
 					channel, startTime := startCluster(t).createChannel(t), time.Now()
-					primary := channel.startClocklessHost(false, startTime, test.primaryLatency, test.primaryEstimate)
-					backup := channel.startClocklessHost(true, startTime, test.backupLatency, test.backupEstimate)
+					primary := channel.startClocklessHost(false, 0, startTime, test.primaryLatency, test.primaryEstimate)
+					backup := channel.startClocklessHost(true, 0, startTime, test.backupLatency, test.backupEstimate)
 					time.Sleep(time.Until(startTime.Add(5600*millisecond + test.primaryLatency)))
 					if primary.Abort(); stopsWriter {
 						channel.cluster.findNode(channel.readState().WriterName()).stop()
@@ -90,6 +91,24 @@ func TestSwitchRepeatsNoFrameAndKeepsTheDates(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestKnownIssueSwitchBetweenUnrelatedEncodersRepeatsFrames(t *testing.T) {
+	t.Parallel()
+	var repeatedCount int
+	memnet.RunTest(t, func(t *testing.T) {
+		channel, startTime := startCluster(t).createChannel(t), time.Now()
+		primary := channel.startClocklessHost(false, 0, startTime, media.AssumedSourceDelay, media.AssumedSourceDelay)
+		backup := channel.startClocklessHost(true, 1<<20, startTime, 3*time.Second, media.AssumedSourceDelay)
+		time.Sleep(3 * time.Second)
+		primary.Abort()
+		backup.waitUntilOnAir()
+		frames := channel.listFrames()
+		index := slices.IndexFunc(frames, func(frame encoder.FrameInfo) bool { return frame.SessionID == backup.session.ID })
+		repeatedCount = int(frames[index-1].Index) + 1 - int(frames[index].Index)
+	})
+	require.Positive(t, repeatedCount, "MEDIA-602 has disappeared")
+	t.Skipf("MEDIA-602: the switch repeats %d frames", repeatedCount)
 }
 
 func (c *cluster) listOrigins() (origins []topology.Node) {

@@ -31,4 +31,4 @@ If a distant primary fails during a takeover of the writer, the switch takes up 
 The sizes of coded frames are the only signal without that, and follow rate control as much as content.
 
 **Tests.** `TestSwitchRepeatsNoFrameAndKeepsTheDates`, `TestLagIsMeasuredFromFramesThatOccurOnce`, `TestFingerprintsIgnoreTheContainer`, `TestServiceProviderNamesTheEncoder`,
-`TestSwitchDelayDependsOnBothStreams`.
+`TestSwitchDelayDependsOnBothStreams`. `TestKnownIssueSwitchBetweenUnrelatedEncodersRepeatsFrames` shows what is open.

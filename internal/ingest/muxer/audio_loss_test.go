@@ -3,9 +3,11 @@ package muxer_test
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/ingest/muxer"
@@ -69,6 +71,29 @@ func TestLossOfOneAudioFrameIsMarkedAfterTimestampsHaveJittered(t *testing.T) {
 	p, err := runPipeline(t, editMessages(slices.Clone(sent), applyToAudio(applyBetween(3, 3.02, removeMessage))))
 	require.NoError(t, err)
 	p.checkAudioMarks(sent)
+}
+
+// addSharedJitter delays the audio's timestamps by up to maxDelay, alike for each capture buffer.
+func addSharedJitter(seed uint64, bufferDuration, maxDelay int64) edit {
+	return applyToAudio(func(m *message) {
+		m.DecodeTime += rand.New(rand.NewPCG(seed, uint64(m.captureTime/bufferDuration))).Int64N(maxDelay)
+	})
+}
+
+func TestSharedJitterGetsNoMarkOnceItIsKnownAndHidesNoLargerLoss(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		for _, test := range [][2]int64{{200, 50}, {200, 100}, {500, 100}} {
+			messages := editMessages(buildMessages(1, 60*second), addSharedJitter(seed, test[0]*millisecond, test[1]*millisecond))
+			p, err := runPipeline(t, editMessages(messages, applyToAudio(applyBetween(45, 45.2, removeMessage))))
+			require.NoError(t, err)
+			countMarks := func(seconds int64) uint64 {
+				return p.records[slices.IndexFunc(p.records, func(record *media.Record) bool { return record.MediaTime-p.records[0].MediaTime >= seconds*second })].DiscontinuityCount
+			}
+			assert.Equal(t, countMarks(8), countMarks(44), "seed %d, buffer and jitter %v ms", seed, test)
+			assert.Greater(t, countMarks(58), countMarks(44), "seed %d, buffer and jitter %v ms", seed, test)
+		}
+	}
 }
 
 func TestSlowAudioClockLosesNoFrameAndHasNoMark(t *testing.T) {

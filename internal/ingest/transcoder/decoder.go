@@ -47,8 +47,9 @@ type decoder struct {
 	codec                    media.VideoCodec
 	threadCount, pictureSize int
 	times                    *bufio.Scanner
-	// writtenID is that of the newest picture that the process has taken, and outputID that of its newest output.
-	writtenID atomic.Int64
+	// writeTime is when the process last took a picture before awaitedID, or nil. outputID is that of its newest output.
+	writeTime atomic.Pointer[time.Time]
+	awaitedID atomic.Int64
 	outputID  int64
 	// presentationTimes has a key for each picture that is or will be held.
 	presentationTimes map[int64]int64
@@ -66,7 +67,6 @@ func startDecoder(group *processGroup, work *job) (*decoder, error) {
 		process: started, codec: work.Source.Codec, threadCount: work.countDecoderThreads(), pictureSize: size.Width * size.Height * 3 / 2,
 		times: bufio.NewScanner(outputReader{started, timesOutput, started.getTimeout()}), outputID: -1, presentationTimes: map[int64]int64{}, held: map[int64][]byte{},
 	}
-	d.writtenID.Store(-1)
 	return d, nil
 }
 
@@ -95,8 +95,8 @@ func (d *decoder) writePictures(commands <-chan *command) {
 		for range emptyCount {
 			data = appendPacket(data, packetTime|timeStep/2|decodeOnlyFlag, false, []byte(emptyUnit))
 		}
-		if _, err := d.input.Write(data); err == nil {
-			d.writtenID.Store(next.Picture.ID)
+		if _, err := d.input.Write(data); err == nil && next.Picture.ID < d.awaitedID.Load() {
+			d.writeTime.Store(new(time.Now()))
 		}
 	}
 }
@@ -147,14 +147,11 @@ func (d *decoder) readPicture(awaitedID int64) error {
 		d.freeBuffers = append(d.freeBuffers, make([]byte, d.pictureSize))
 	}
 	samples := d.freeBuffers[len(d.freeBuffers)-1]
-	for size := 0; size < len(samples); {
-		writtenID := min(d.writtenID.Load(), awaitedID-1)
-		readSize, err := io.ReadFull(outputReader{d.process, samplesOutput, d.getTimeout()}, samples[size:])
-		if size += readSize; errors.Is(err, os.ErrDeadlineExceeded) && min(d.writtenID.Load(), awaitedID-1) == writtenID {
-			return d.explainTimeout(err)
-		} else if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-			return d.explainError(err)
-		}
+	d.awaitedID.Store(awaitedID)
+	if err := d.readSamples(samples); errors.Is(err, os.ErrDeadlineExceeded) {
+		return d.explainTimeout(err)
+	} else if err != nil {
+		return d.explainError(err)
 	}
 	id, err := d.readPictureID()
 	if _, isExpected := d.presentationTimes[id]; err == nil && isExpected && id > d.outputID {
@@ -162,6 +159,14 @@ func (d *decoder) readPicture(awaitedID int64) error {
 	}
 	d.outputID = max(d.outputID, id)
 	return err
+}
+
+func (d *decoder) readSamples(samples []byte) error {
+	return retryAfterProgress(d.getTimeout(), d.writeTime.Load, func(timeout time.Duration) error {
+		size, err := io.ReadFull(outputReader{d.process, samplesOutput, timeout}, samples)
+		samples = samples[size:]
+		return err
+	})
 }
 
 func (d *decoder) readPictureID() (int64, error) {

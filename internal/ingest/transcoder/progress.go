@@ -51,6 +51,20 @@ func retryUntilHung(timeout time.Duration, readState func() processState, attemp
 	return err
 }
 
+// retryAfterProgress repeats an attempt that has timed out although loadProgressTime has changed. The timeout then counts from that
+// time, and does not start anew, because the socket of a process that hangs takes some input too.
+func retryAfterProgress(timeout time.Duration, loadProgressTime func() *time.Time, attempt func(timeout time.Duration) error) error {
+	for remaining := timeout; ; {
+		previousTime := loadProgressTime()
+		err := attempt(remaining)
+		progressTime := loadProgressTime()
+		if !errors.Is(err, os.ErrDeadlineExceeded) || progressTime == previousTime {
+			return err
+		}
+		remaining = max(timeout-time.Since(*progressTime), recheckInterval)
+	}
+}
+
 func (p *process) getTimeout() time.Duration { return progressTimeout + p.group.pool.ExtraTimeout }
 
 func (p *process) readState() processState { return readProcessState(p.id) }

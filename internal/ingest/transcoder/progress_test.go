@@ -1,6 +1,7 @@
 package transcoder
 
 import (
+	"cmp"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 )
+
+func TestTimeoutCountsFromTheLastProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const progressDelay = 100 * time.Millisecond
+		var progressTime *time.Time
+		startTime := time.Now()
+		err := retryAfterProgress(progressTimeout, func() *time.Time { return progressTime }, func(timeout time.Duration) error {
+			time.Sleep(timeout)
+			progressTime = cmp.Or(progressTime, new(startTime.Add(progressDelay)))
+			return os.ErrDeadlineExceeded
+		})
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.Equal(t, progressDelay+progressTimeout, time.Since(startTime))
+	})
+}
 
 func TestOnlyAProcessThatIsIdleOrSpinsHangs(t *testing.T) {
 	for name, test := range map[string]struct {

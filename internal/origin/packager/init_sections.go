@@ -51,6 +51,16 @@ func (s *session) followParameterSets() {
 	}
 }
 
+// selectCutRule gives a transcoded session segments of 1 s, whatever an earlier session has made the target duration. Its rungs
+// change their parameter sets at any second's keyframe, and a segment has one init section.
+func (p *Packager) selectCutRule() cutRule {
+	format, segmentSeconds := &p.session.format, p.targetDuration()
+	if slices.ContainsFunc(format.Video, func(track media.VideoTrack) bool { return track.Rung.IsTranscoded }) {
+		segmentSeconds = min(segmentSeconds, selectSegmentSeconds(format.KeyframeInterval))
+	}
+	return newCutRule(segmentSeconds, format.KeyframeInterval)
+}
+
 // MapRungsToTracks returns the video tracks of the current session that the given rungs of GetLadder carry.
 func (p *Packager) MapRungsToTracks(rungs media.RungSet) (tracks media.RungSet) {
 	for index, rendition := range p.session.renditions {

@@ -313,7 +313,11 @@ func (p *Packager) targetDuration() int {
 	if p.last != nil {
 		return p.last.TargetDuration
 	}
-	if interval := p.session.format.KeyframeInterval; interval > 0 && interval <= time.Second+maxSegmentExcess {
+	return selectSegmentSeconds(p.session.format.KeyframeInterval)
+}
+
+func selectSegmentSeconds(keyframeInterval time.Duration) int {
+	if keyframeInterval > 0 && keyframeInterval <= time.Second+maxSegmentExcess {
 		return 1
 	}
 	return 2

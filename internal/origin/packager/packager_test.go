@@ -65,6 +65,21 @@ func TestListedDurationsOfOneSegment(t *testing.T) {
 	}
 }
 
+func TestEachKeyframeOfATranscodedSessionStartsASegment(t *testing.T) {
+	settings := getDefaultSettings()
+	settings.keyframeInterval = 60
+	s := newSimulator(t, settings)
+	s.runFor(2 * time.Second)
+	settings.keyframeInterval, settings.isTranscoded = 30, true
+	s.startSession(settings)
+	s.runFor(5 * time.Second)
+	s.checkInvariants()
+	require.Equal(t, 2, s.lastRecord().TargetDuration)
+	for _, output := range s.outputs {
+		require.Equal(t, output.Record.Part == 0, output.Record.Parts[0].IsIndependent, "part %v", output.Record.Position)
+	}
+}
+
 func TestStallOfOneSecondLosesNothing(t *testing.T) {
 	s := newSimulator(t, getDefaultSettings())
 	s.runFor(2 * time.Second)

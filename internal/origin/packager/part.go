@@ -19,7 +19,7 @@ func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
 	if leader == nil || len(leader.frames) == 0 {
 		return false
 	}
-	rule := newCutRule(p.targetDuration(), s.format.KeyframeInterval)
+	rule := p.selectCutRule()
 	current := p.segment
 	startsSegment := s.isAtAnchor || p.last.EndsSegment || rule.startsSegment(current, &leader.frames[0])
 	if startsSegment {

@@ -12,6 +12,6 @@ func (p *Packager) PredictPartDuration() int64 {
 	case p.last.EndsSegment:
 		return int64(partTarget)
 	}
-	rule := newCutRule(p.targetDuration(), s.format.KeyframeInterval)
+	rule := p.selectCutRule()
 	return max(min(int64(partTarget)+p.segment.listedExcess, p.segment.startTime+rule.segmentDuration-s.cutTime), 0)
 }

@@ -26,8 +26,8 @@ var silentStereoFrame = []byte{0x20, 0, 0, 0, 0, 0, 0x0e}
 
 // hostSettings describes a simulated encoder session.
 type hostSettings struct {
-	rungCount int
-	hasAudio  bool
+	rungCount              int
+	hasAudio, isTranscoded bool
 	// frameDuration is in ticks, and keyframeInterval in frames.
 	frameDuration    float64
 	keyframeInterval int
@@ -52,6 +52,9 @@ func (h hostSettings) buildFormat() media.Format {
 	format := session.Format()
 	format.Video = format.Video[:h.rungCount]
 	format.KeyframeInterval = media.TicksToDuration(h.decodeTime(h.keyframeInterval))
+	for index := range format.Video {
+		format.Video[index].Rung.IsTranscoded = h.isTranscoded
+	}
 	if h.hasAudio {
 		format.AudioConfig = []byte{0x11, 0x90}
 	}
