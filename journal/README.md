@@ -18,6 +18,10 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Timeouts for listed parts](listed-part-timeouts.md) | Why did an edge leave such requests unanswered? |
 | | [Moving hosts](moving-hosts.md) | How do hosts and shows change their region? |
 | | [Real sites](real-sites.md) | Do the results hold on separate machines? |
+| Confirmed state | [The order of updates](order-of-updates.md) | Which bid is the last, without synchronized clocks? |
+| | [Confirmed history](confirmed-history.md) | How does the history follow the confirmations through a new timeline? |
+| | [Access while sending](access-while-sending.md) | How does a takedown reach a response that its client does not read? |
+| | [Client shares](client-shares.md) | Who yields when an edge's clips, thumbnails or queues are full? |
 | Ingest | [Encoder adapters](encoder-adapters.md) | How do RTMP and fragmented MP4 become frames? |
 | | [Normalizer](normalizer.md) | What happens to pauses, jumps and changes of format? |
 | | [Classifier](classifier.md) | Who decides what is a frame, a pause or a loss? |

@@ -164,7 +164,10 @@ func TestRevocationClosesConnectionsAndARenewalNeedsNoRestart(t *testing.T) {
 
 	backup, err := cluster.Admin.Backup(t.Context())
 	require.NoError(t, err)
-	recovered := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(1)})
+	config := launcher.Config{DataDirectory: t.TempDir(), NodeCounts: harness.BuildControlOnlyCounts(1)}
+	// A recovery keeps its authority, without which the revocation concerns no certificate.
+	require.NoError(t, os.CopyFS(filepath.Join(config.DataDirectory, "certificates"), os.DirFS(filepath.Dir(cluster.AuthorityPath))))
+	recovered := harness.StartCluster(t, config)
 	_, err = recovered.Admin.RestoreBackup(t.Context(), backup)
 	require.NoError(t, err)
 	list, err := recovered.Admin.ListRevokedCertificates(t.Context())

@@ -12,4 +12,4 @@
 
 **Remains.** An earlier release's backup of another CA, which revokes no control node, is still applied. Those nodes need new certificates.
 
-**Test.** `TestRestoreSkipsTheRevocationsOfAnotherAuthority`.
+**Test.** `TestRestoreSkipsTheRevocationsOfAnotherAuthority`. `TestRevocationClosesConnectionsAndARenewalNeedsNoRestart` recovered under a new CA, and now keeps its own.
