@@ -142,7 +142,7 @@ func TestStockPlayersFollowARecordingThatGrowsAndEnds(t *testing.T) {
 		stockPlayer
 		skippableSeconds []int
 	}{
-		{stockPlayers[0], []int{12}},                  // It aborts the segment after a gap at which it waits, and does not load it again.
+		{stockPlayers[0], nil},
 		{stockPlayers[1], []int{0, 1, 2, 3, 4, 5, 6}}, // It assumes that the start of the playlist expires, and seeks 5 s beyond that.
 		{configuredShaka, nil},
 	}
@@ -179,4 +179,15 @@ func TestStockPlayersFollowARecordingThatGrowsAndEnds(t *testing.T) {
 			checkShownIndexes(t, page, expected, players[index].skippableSeconds...)
 		})
 	}
+}
+
+func TestKnownIssueShakaSkipsTheStartOfAGrowingReplay(t *testing.T) {
+	s := startShow(t)
+	s.addCounter(16, "", 72)
+	s.writeRecords()
+	harness.WaitForAnswer(t, s.formatURL("index.m3u8"), http.StatusOK, "")
+	page := stockPlayers[1].openPage(t, s.formatURL(""))
+	harness.WaitForScript(t, page, fmt.Sprintf("shown.some(({ index }) => index > %d)", 8*frameRate))
+	isShown := harness.EvaluateScript[bool](t, page, fmt.Sprintf("shown.some(({ index }) => Math.floor(index / %d) === 3)", frameRate))
+	harness.ExpectKnownIssue(t, "MEDIA-604", harness.DescribeViolation(!isShown, "Shaka Player showed no frame of the fourth second"))
 }

@@ -91,6 +91,27 @@ func TestFFmpegPlaysReplayClipsAndThumbnails(t *testing.T) {
 	}
 }
 
+func TestSeeksAndThumbnailsWithinLongGroupsOfReorderedPictures(t *testing.T) {
+	t.Parallel()
+	s := startShow(t)
+	s.addCounter(6, "-g 90 -profile:v high -bf 3 -b_strategy 0", 72)
+	s.addCounter(6, "-g 60 -profile:v high -bf 3 -b_strategy 0", 108)
+	s.writeEnd()
+	harness.WaitForAnswer(t, s.formatURL("index.m3u8"), http.StatusOK, "")
+	all := decodeIndexes(t, "-i "+s.formatURL("clip.mp4"), nil)
+	require.Len(t, all, 12*frameRate)
+	for _, second := range []int{2, 5, 9} {
+		indexes := decodeIndexes(t, fmt.Sprintf("-ss %d -i %s", second, s.formatURL("clip.mp4")), nil)
+		assert.InDelta(t, second*frameRate, indexes[0], 2)
+		assert.Equal(t, all[indexes[0]:], indexes, "the pictures after a seek to %d s", second)
+	}
+	for _, index := range []int{28, 29, 30, 31, 45, 58, 59, 60, 61} {
+		statusCode, image := harness.FetchURL(t, s.formatURL("thumbnail.jpg?date="+s.formatDate(float64(index)/frameRate)))
+		require.Equal(t, http.StatusOK, statusCode, image)
+		assert.Equal(t, []int{index}, decodeIndexes(t, "-f jpeg_pipe -i -", []byte(image)))
+	}
+}
+
 func TestBrowsersPlayReplayAndClips(t *testing.T) {
 	t.Parallel()
 	s := startShow(t)

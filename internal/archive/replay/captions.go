@@ -23,7 +23,7 @@ func (s *Service) loadCaptions(ctx context.Context, recording *archive.Recording
 	if err != nil {
 		return nil, err
 	}
-	key := captionsKey{mediaKey{recording.ID, kindCaptions, hls.CaptionsName, getSegmentName(segment), segment.IsMissing, 0}, len(captions)}
+	key := captionsKey{mediaKey{id: recording.ID, kind: kindCaptions, rung: hls.CaptionsName, segmentName: getSegmentName(segment), isMissing: segment.IsMissing}, len(captions)}
 	return s.loadResponse(ctx, key, func(context.Context) ([]httpserver.Field, []byte, error) {
 		fields := buildFields(hls.CaptionsContentType, selectMediaLifetime(segment), httpserver.Field{Name: "X-Content-Type-Options", Value: "nosniff"})
 		return fields, hls.RenderCaptions(captions, segment.MediaTime), nil

@@ -8,6 +8,7 @@ import (
 
 	"vaselka/internal/archive"
 	"vaselka/internal/media"
+	"vaselka/internal/media/aac"
 	"vaselka/internal/media/fmp4"
 	"vaselka/internal/transport/httpserver"
 )
@@ -22,7 +23,8 @@ type mediaKey struct {
 	// isMissing separates an estimate from the segment that may replace it.
 	isMissing bool
 	// object separates loads, so that none fails for a deleted object of an older state.
-	object archive.ObjectID
+	object  archive.ObjectID
+	silence audioConfig
 }
 
 // loadMedia returns the requested range of a segment, its init section or its placeholder. It consults the index first, so the cache serves nothing that has expired.
@@ -43,7 +45,7 @@ func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, r
 		return s.loadCaptions(ctx, recording, segment)
 	}
 	selected := source{request.rung, segment.FindInitSection(request.rung), segment.FindExtent(request.rung)}
-	whole, err := s.loadSource(ctx, recording.ID, segment, selected, request.kind)
+	whole, err := s.loadSource(ctx, recording.ID, segment, selected, request.kind, request.silence)
 	if err != nil {
 		return nil, err
 	}
@@ -54,22 +56,36 @@ func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, r
 	return response, nil
 }
 
-func (s *Service) loadSource(ctx context.Context, id archive.RecordingID, segment *archive.Segment, selected source, kind resourceKind) (*httpserver.Response, error) {
+func (s *Service) loadSource(
+	ctx context.Context, id archive.RecordingID, segment *archive.Segment, selected source, kind resourceKind, silence audioConfig,
+) (*httpserver.Response, error) {
 	if selected.initSection == nil || selected.extent.Size == 0 && (kind == kindSegment || kind == kindInBandSegment) {
 		return nil, errNotRecorded
 	}
-	key := mediaKey{id, kind, selected.rung, getSegmentName(segment), segment.IsMissing, selected.extent.Object}
+	key := mediaKey{id, kind, selected.rung, getSegmentName(segment), segment.IsMissing, selected.extent.Object, silence}
 	return s.loadResponse(ctx, key, func(ctx context.Context) (fields []httpserver.Field, body []byte, err error) {
+		initSection := selected.initSection
+		if silence != "" {
+			if initSection, err = fmp4.AddAudioTrack(initSection, []byte(silence)); err != nil {
+				return nil, nil, errNotRecorded
+			}
+		}
+		var splice fmp4.Splice
 		switch kind {
 		case kindInit:
-			body = selected.initSection
+			body = initSection
 		case kindSegment, kindInBandSegment:
-			body, err = s.archive.ReadMedia(ctx, id, selected.extent)
+			if body, err = s.archive.ReadMedia(ctx, id, selected.extent); silence != "" {
+				splice.SilentFrame = aac.BuildSilentFrame([]byte(silence))
+			}
 		default:
-			body, err = s.buildGap(ctx, segment, selected.initSection)
+			body, err = s.buildGap(ctx, segment, initSection)
 		}
 		if err == nil && (kind == kindInBandSegment || kind == kindInBandGap) {
-			body, err = addParameterSets(selected.initSection, body)
+			splice.ParameterSets, err = readParameterSets(initSection)
+		}
+		if err == nil && (splice.ParameterSets != nil || splice.SilentFrame.Data != nil) {
+			body, err = splice.RewriteSegment(initSection, body)
 		}
 		return buildFields(mediaType, selectMediaLifetime(segment)), body, err
 	})
@@ -84,20 +100,20 @@ func selectMediaLifetime(segment *archive.Segment) int {
 
 // readSegment returns the bytes of a source that has media, through the cache.
 func (s *Service) readSegment(ctx context.Context, id archive.RecordingID, segment *archive.Segment, selected source) ([]byte, error) {
-	response, err := s.loadSource(ctx, id, segment, selected, kindSegment)
+	response, err := s.loadSource(ctx, id, segment, selected, kindSegment, "")
 	if err != nil {
 		return nil, err
 	}
 	return response.Body()[0], nil
 }
 
-// addParameterSets makes a segment decodable by a client that keeps the first init section of a playlist, as ffmpeg does.
-func addParameterSets(initSection, data []byte) ([]byte, error) {
+// readParameterSets returns what makes a segment decodable by a client that keeps the first init section of a playlist, as ffmpeg does.
+func readParameterSets(initSection []byte) ([]byte, error) {
 	format, err := fmp4.ReadFormat(initSection)
 	if err != nil {
 		return nil, err
 	}
-	return fmp4.Splice{ParameterSets: fmp4.ReadParameterSets(format)}.RewriteSegment(initSection, data)
+	return fmp4.ReadParameterSets(format), nil
 }
 
 // buildGap returns a gray picture and silence. Some players request a gap in spite of its mark, and stop after an error.

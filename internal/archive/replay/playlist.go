@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"vaselka/internal/archive"
@@ -38,11 +39,20 @@ func (s *Service) selectPlaylistRange(ctx context.Context, recording *archive.Re
 
 // buildMultivariant lists every recorded rung under each base URL in turn.
 func (s *Service) buildMultivariant(ctx context.Context, recording *archive.Recording, request *request, baseURLs []string) (*httpserver.Response, error) {
-	recording, _, err := s.selectPlaylistRange(ctx, recording, request)
+	recording, listed, err := s.selectPlaylistRange(ctx, recording, request)
 	if err != nil {
 		return nil, err
 	}
-	playlist, query := hls.BuildMultivariantPlaylist(recording.Ladder, baseURLs...), request.formatQuery()
+	audio, isSilence, err := findPlaylistAudio(ctx, recording, listed)
+	if err != nil {
+		return nil, err
+	}
+	if isSilence {
+		request.silence = audio
+	}
+	// A playlist must grow while the host is away. A browser's player that reaches its end in marked gaps skips media or stops.
+	request.playsGaps = !listed.isFinal && (strings.HasPrefix(request.UserAgent, "Mozilla/") || strings.HasPrefix(request.UserAgent, "AppleCoreMedia/"))
+	playlist, query := hls.BuildMultivariantPlaylist(declareAudio(recording.Ladder, audio), baseURLs...), request.formatQuery()
 	playlist.OmitsSubtitles = frontend.IsFFmpeg(request.UserAgent)
 	for index := range playlist.Variants {
 		playlist.Variants[index].URI += query
@@ -63,8 +73,9 @@ func encodeText(fields []httpserver.Field, text []byte, acceptsGzip bool) ([]htt
 type playlistKey struct {
 	stateKey
 	segmentRange
-	rung                  string
-	isInBand, acceptsGzip bool
+	rung                             string
+	silence                          audioConfig
+	isInBand, playsGaps, acceptsGzip bool
 }
 
 func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording, request *request) (*httpserver.Response, error) {
@@ -76,27 +87,41 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 	if err != nil {
 		return nil, err
 	}
-	key := playlistKey{getStateKey(recording), listed, rung.Name, request.isInBand, request.AcceptsGzip}
+	key := playlistKey{getStateKey(recording), listed, rung.Name, request.silence, request.isInBand, request.playsGaps, request.AcceptsGzip}
 	return s.loadResponse(ctx, key, func(ctx context.Context) ([]httpserver.Field, []byte, error) {
-		// A gap is listed once media follows it, except for ffmpeg, which gives up on a playlist that does not grow.
-		if listed.isFinal || !request.isInBand {
+		if listed.isFinal && !request.playsGaps {
 			var err error
 			if listed.endNumber, err = trimFinalGaps(ctx, recording, listed.firstNumber, listed.endNumber); err != nil {
 				return nil, nil, err
 			}
 		}
-		writer := playlistWriter{rung: rung, allowsInBand: request.isInBand}
+		// The segments before a change need their parameter sets too, or a decoder keeps the later ones after a backward seek.
+		writer := playlistWriter{rung: rung, isInBand: request.isInBand && rung.Name != hls.CaptionsName, audio: request.silence}
+		if writer.isInBand && listed.isFinal {
+			var err error
+			if writer.isInBand, err = hasSeveralInitSections(ctx, recording, listed, rung); err != nil {
+				return nil, nil, err
+			}
+		}
+		writer.isGapPlayed = func(segment *archive.Segment, initSection []byte) bool {
+			if !request.playsGaps || segment.IsMissing || segment.IsSpare() {
+				return false
+			}
+			_, err := s.loadPlaceholder(ctx, initSection)
+			return err == nil
+		}
 		for segment, err := range recording.Segments(ctx, listed.firstNumber, listed.endNumber) {
 			if err != nil {
 				return nil, nil, err
 			}
 			// In a playlist that grows, each number keeps its position, which is its media sequence number.
-			if listed.isFinal && segment.IsSpare() {
+			isRenumbered := listed.isFinal && !request.playsGaps
+			if isRenumbered && segment.IsSpare() {
 				continue
 			}
 			if writer.previous == nil {
 				writer.appendHead(recording, segment, listed.isFinal)
-			} else if listed.isFinal && segment.FollowsOmission {
+			} else if isRenumbered && segment.FollowsOmission {
 				mark := *writer.previous
 				mark.Date, mark.Extents = mark.GetEndDate(), nil
 				writer.appendSegment(&mark)
@@ -118,12 +143,15 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 
 // playlistWriter renders the media playlist of one rung, or of the captions.
 type playlistWriter struct {
-	rung media.Rung
-	// allowsInBand makes isInBand true from the first change of the init section.
-	allowsInBand, isInBand bool
-	text                   []byte
-	previous               *archive.Segment
-	initSection            []byte
+	rung     media.Rung
+	isInBand bool
+	// isGapPlayed reports that a gap gets no mark.
+	isGapPlayed func(segment *archive.Segment, initSection []byte) bool
+	// audio is the last audio format so far. silence is that of the audio that is added to initSection, or empty.
+	audio, silence audioConfig
+	text           []byte
+	previous       *archive.Segment
+	initSection    []byte
 	// impliedDate is the date that a player derives for the next segment.
 	impliedDate time.Time
 	dates       dateSpan
@@ -168,8 +196,13 @@ func (w *playlistWriter) appendSegment(segment *archive.Segment) {
 		selected = selectSource(segment, w.rung)
 	}
 	if !isCaptions && (w.previous == nil || !bytes.Equal(selected.initSection, w.initSection)) {
-		w.text = append(appendMediaName(append(w.text, `#EXT-X-MAP:URI="`...), kindInit, selected.rung, getSegmentName(segment)), "\"\n"...)
-		w.initSection, w.isInBand = selected.initSection, w.allowsInBand && w.previous != nil
+		if config := readAudioConfig(selected.initSection); config != "" {
+			w.audio, w.silence = config, ""
+		} else {
+			w.silence = w.audio.selectSilence()
+		}
+		w.text = append(appendMediaName(append(w.text, `#EXT-X-MAP:URI="`...), kindInit, selected.rung, w.silence, getSegmentName(segment)), "\"\n"...)
+		w.initSection = selected.initSection
 	}
 	if isDiscontinuous || segment.Date.Sub(w.impliedDate).Abs() > maxDateError {
 		w.impliedDate = segment.Date.Truncate(time.Millisecond)
@@ -179,13 +212,15 @@ func (w *playlistWriter) appendSegment(segment *archive.Segment) {
 	if isCaptions {
 		kind = kindCaptions
 	} else if selected.extent.Size == 0 {
-		kind, inBandKind, w.text = kindGap, kindInBandGap, append(w.text, "#EXT-X-GAP\n"...)
+		if kind, inBandKind = kindGap, kindInBandGap; !w.isGapPlayed(segment, selected.initSection) {
+			w.text = append(w.text, "#EXT-X-GAP\n"...)
+		}
 	}
 	if w.isInBand {
 		kind = inBandKind
 	}
 	ticks := max(segment.Duration, minListedTicks)
-	w.text = append(appendMediaName(hls.AppendDurationTag(w.text, ticks), kind, selected.rung, getSegmentName(segment)), '\n')
+	w.text = append(appendMediaName(hls.AppendDurationTag(w.text, ticks), kind, selected.rung, w.silence, getSegmentName(segment)), '\n')
 	w.previous, w.impliedDate = segment, w.impliedDate.Add(media.TicksToDuration(ticks))
 	w.dates.addSegment(segment)
 }

@@ -68,7 +68,8 @@ func TestPlaylistFollowsGapsTimelinesAndLadders(t *testing.T) {
 		}
 	}
 	assert.Contains(t, f.fetchBody("96p.m3u8"), "\n72p/0.m4s\n", "the highest rung below 96p stands for it")
-	assert.Regexp(t, `(?s)\n144p/5.m4s\n.*\n96p/in-band-6.m4s\n`, f.fetchBody("144p.m3u8?in_band=1"))
+	assert.Regexp(t, `(?s)\n144p/in-band-0.m4s\n.*\n96p/in-band-6.m4s\n`, f.fetchBody("144p.m3u8?in_band=1"))
+	assert.NotContains(t, f.fetchBody("144p.m3u8?in_band=1&cue=a+b"), "in-band", "a range with one init section")
 
 	segment := f.fetchRange("144p/0.m4s", "")
 	assert.Equal(t, string(slices.Concat(firstRecords[0].PartPayload(1), firstRecords[1].PartPayload(1))), segment.body, "the bytes that were broadcast")
@@ -205,6 +206,8 @@ func FuzzParseRequest(f *testing.F) {
 	f.Add("latest/clip.mp4", "start_date=2027-01-07T12:00:00.5+01:00&end_date=2027-01-07T12:00:01Z&rung=a%0Ab")
 	f.Add("00000000000000a1/72p.m3u8", "cue=%22%0D%23&in_band")
 	f.Add("00000000000000a1/72p/in-band-gap-12.m4s", "")
+	f.Add("00000000000000a1/72p/silence-1190-init-12.mp4", "")
+	f.Add("00000000000000a1/72p.m3u8", "silence=1190")
 	f.Add("00000000000000a1/segments.json", "number=60")
 	f.Fuzz(func(t *testing.T, resource, query string) {
 		parsed, err := parseRequest(frontend.ReplayRequest{Resource: resource, Query: query})

@@ -23,7 +23,7 @@ const (
 
 type resourceKind uint8
 
-// The resources below /replay/{channel}/{broadcast_id}/, with their names.
+// The resources below /replay/{channel}/{broadcast_id}/, with their names. A file name of media can start with silence-{config}-.
 const (
 	kindMultivariant  resourceKind = iota // index.m3u8
 	kindClip                              // clip.mp4
@@ -66,8 +66,12 @@ type request struct {
 	// date is that of a thumbnail or of a window's start. It is zero for a window that starts at number.
 	date time.Time
 	selection
-	// isInBand selects playlists whose segments carry their parameter sets once those have changed.
+	// isInBand selects playlists whose segments carry their parameter sets, if those change or still can.
 	isInBand bool
+	// playsGaps selects playlists that list the host's absence as gray media, also at their end.
+	playsGaps bool
+	// silence is the format of the audio that is added to the media, or to a playlist's segments before its first audio.
+	silence audioConfig
 	// version is that of the clip to which the ranges of this URL refer, or empty.
 	version string
 }
@@ -97,8 +101,11 @@ func (n segmentName) appendText(text []byte) []byte {
 	return text
 }
 
-func appendMediaName(text []byte, kind resourceKind, rung string, name segmentName) []byte {
-	text = append(append(append(text, rung...), '/'), mediaNames[kind].prefix...)
+func appendMediaName(text []byte, kind resourceKind, rung string, silence audioConfig, name segmentName) []byte {
+	if text = append(append(text, rung...), '/'); silence != "" {
+		text = append(text, silencePrefix+silence.formatHexadecimal()+"-"...)
+	}
+	text = append(text, mediaNames[kind].prefix...)
 	return append(name.appendText(text), mediaNames[kind].suffix...)
 }
 
@@ -131,6 +138,13 @@ func (r *request) parseName() (isValid bool) {
 		r.rung, isValid = strings.CutSuffix(r.name, ".m3u8")
 		return isValid && r.rung != ""
 	}
+	if remainder, hasSilence := strings.CutPrefix(fileName, silencePrefix); hasSilence && rung != hls.CaptionsName {
+		var configText string
+		configText, fileName, _ = strings.Cut(remainder, "-")
+		if r.silence, isValid = parseSilence(configText); !isValid {
+			return false
+		}
+	}
 	for r.kind, r.rung = kindSegment, rung; int(r.kind) < len(mediaNames); r.kind++ {
 		digits := strings.TrimSuffix(strings.TrimPrefix(fileName, mediaNames[r.kind].prefix), mediaNames[r.kind].suffix)
 		numberText, durationText, hasDuration := strings.Cut(digits, "-")
@@ -139,7 +153,7 @@ func (r *request) parseName() (isValid bool) {
 		if r.duration = media.Timescale; hasDuration {
 			r.duration, _ = strconv.ParseInt(durationText, 10, 64)
 		}
-		if string(appendMediaName(nil, r.kind, rung, r.segmentName)) == r.name {
+		if string(appendMediaName(nil, r.kind, rung, r.silence, r.segmentName)) == r.name {
 			return rung != "" && (r.kind == kindCaptions) == (rung == hls.CaptionsName)
 		}
 	}
@@ -152,7 +166,7 @@ func (r *request) parseQuery() error {
 	if err != nil {
 		return newRefusal(http.StatusBadRequest, "the query is malformed: %v", err)
 	}
-	for _, name := range []string{"start_date", "end_date", "cue", "date", "rung", "number", "version"} {
+	for _, name := range []string{"start_date", "end_date", "cue", "date", "rung", "number", "version", "silence"} {
 		if texts := values[name]; len(texts) > 1 || len(texts) == 1 && texts[0] == "" {
 			return newRefusal(http.StatusBadRequest, "%s is %.40q, expected one value that is not empty", name, texts[:min(len(texts), 2)])
 		}
@@ -175,7 +189,12 @@ func (r *request) parseQuery() error {
 		r.date, err = parseDate("date", values.Get("date"))
 		return err
 	}
-	r.isInBand = values.Has("in_band")
+	if r.isInBand, r.playsGaps = values.Has("in_band"), values.Has("play_gaps"); r.kind == kindPlaylist && values.Has("silence") {
+		var isValid bool
+		if r.silence, isValid = parseSilence(values.Get("silence")); !isValid {
+			return newRefusal(http.StatusBadRequest, "silence is %.40q, expected the value that index.m3u8 lists", values.Get("silence"))
+		}
+	}
 	return r.parseSelection(values)
 }
 
@@ -225,6 +244,8 @@ func (r *request) formatQuery() string {
 	addParameter("number", strconv.FormatUint(r.number, 10), r.kind == kindWindow && r.date.IsZero())
 	addParameter("rung", url.QueryEscape(r.rung), r.rung != "" && r.kind != kindPlaylist)
 	addParameter("in_band", "1", r.isInBand)
+	addParameter("play_gaps", "1", r.playsGaps)
+	addParameter("silence", r.silence.formatHexadecimal(), r.silence != "")
 	addParameter("version", url.QueryEscape(r.version), r.version != "")
 	if parameters == nil {
 		return ""

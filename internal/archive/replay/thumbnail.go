@@ -36,11 +36,11 @@ var (
 	errNoDecoder         = newRefusal(http.StatusNotImplemented, "this edge cannot decode thumbnails, because it has no ffmpeg on its PATH")
 )
 
-// thumbnailKey names the picture that is displayed pictureIndex pictures into a segment.
+// thumbnailKey names a picture by its presentation time.
 type thumbnailKey struct {
 	mediaKey
-	pictureIndex int
-	isScaled     bool
+	presentationTime int64
+	isScaled         bool
 }
 
 // findSegmentAt returns the segment that has media at the request's date, and the rung to decode.
@@ -80,49 +80,79 @@ func (s *Service) loadThumbnail(ctx context.Context, recording *archive.Recordin
 		return nil, err
 	}
 	selected := selectSource(segment, rung)
-	data, err := s.readSegment(ctx, recording.ID, segment, selected)
+	times, isReordered, err := s.listPresentationTimes(ctx, recording, segment, selected)
 	if err != nil {
 		return nil, err
 	}
-	times, err := listPresentationTimes(selected.initSection, data)
-	if err != nil {
-		return nil, err
+	// A segment's date is that of the picture whose rank in display order is that of its first picture in decode order. Reordered
+	// pictures cross the boundaries of segments that have no keyframe there.
+	firstIndex, lastSegment := 0, segment
+	if isReordered {
+		if recording, err = s.waitForDate(ctx, recording, request, segment.GetEndDate().Add(time.Microsecond)); err != nil {
+			return nil, err
+		}
+		for neighbor, err := range recording.Segments(ctx, max(segment.Number, 1)-1, segment.Number+2) {
+			if err != nil {
+				return nil, err
+			}
+			source := source{selected.rung, selected.initSection, neighbor.FindExtent(selected.rung)}
+			isPrevious := neighbor.Number < segment.Number && !selected.extent.IsIndependent && !segment.FollowsDiscontinuity(neighbor)
+			isNext := neighbor.Number > segment.Number && !source.extent.IsIndependent && !neighbor.FollowsDiscontinuity(segment)
+			if source.extent.Size == 0 || !isPrevious && !isNext {
+				continue
+			}
+			neighborTimes, _, err := s.listPresentationTimes(ctx, recording, neighbor, source)
+			if err != nil {
+				return nil, err
+			}
+			if times = append(times, neighborTimes...); isPrevious {
+				firstIndex = len(neighborTimes)
+			} else {
+				lastSegment = neighbor
+			}
+		}
 	}
-	// The segment's date is that of its first picture.
+	slices.Sort(times)
 	offsetTicks := media.DurationToTicks(request.date.Sub(segment.Date) + time.Millisecond)
-	dueCount, _ := slices.BinarySearch(times, times[0]+offsetTicks+1)
-	key := thumbnailKey{mediaKey{id: recording.ID, rung: selected.rung, segmentName: getSegmentName(segment), object: selected.extent.Object}, max(dueCount-1, 0), request.rung == ""}
+	dueCount, _ := slices.BinarySearch(times, times[firstIndex]+offsetTicks+1)
+	segmentKey := mediaKey{id: recording.ID, rung: selected.rung, segmentName: getSegmentName(segment), object: selected.extent.Object}
+	key := thumbnailKey{segmentKey, times[max(dueCount-1, 0)], request.rung == ""}
 	return s.loadResponse(ctx, key, func(ctx context.Context) ([]httpserver.Field, []byte, error) {
-		image, err := s.thumbnails.decodePicture(ctx, request.Client, times[key.pictureIndex], key.isScaled, func() ([]byte, error) {
-			return s.readFromKeyframe(ctx, recording, segment, selected)
+		image, err := s.thumbnails.decodePicture(ctx, request.Client, key.presentationTime, key.isScaled, func() ([]byte, error) {
+			return s.readFromKeyframe(ctx, recording, segment.Number, lastSegment.Number+1, selected)
 		})
 		return buildFields("image/jpeg", mediaLifetime), image, err
 	})
 }
 
-// listPresentationTimes returns those of a segment's pictures in ascending order. There is at least one.
-func listPresentationTimes(initSection, data []byte) (times []int64, _ error) {
-	fragments, err := fmp4.ReadFragments(initSection, data)
+// listPresentationTimes returns those of a segment's pictures in decode order, and whether any has a composition offset. There is at least one.
+func (s *Service) listPresentationTimes(
+	ctx context.Context, recording *archive.Recording, segment *archive.Segment, selected source,
+) (times []int64, isReordered bool, _ error) {
+	data, err := s.readSegment(ctx, recording.ID, segment, selected)
+	if err != nil {
+		return nil, false, err
+	}
+	fragments, err := fmp4.ReadFragments(selected.initSection, data)
 	for _, fragment := range fragments {
 		for _, frame := range fragment.Video {
-			times = append(times, frame.DecodeTime+int64(frame.CompositionOffset))
+			times, isReordered = append(times, frame.DecodeTime+int64(frame.CompositionOffset)), isReordered || frame.CompositionOffset != 0
 		}
 	}
 	if len(times) == 0 {
-		return nil, cmp.Or(err, errors.New("the segment has no picture"))
+		return nil, false, finalError{cmp.Or(err, errors.New("the segment has no picture"))}
 	}
-	slices.Sort(times)
-	return times, nil
+	return times, isReordered, nil
 }
 
-// readFromKeyframe returns an MP4 file that ends with last, and starts at the keyframe before it.
-func (s *Service) readFromKeyframe(ctx context.Context, recording *archive.Recording, last *archive.Segment, selected source) ([]byte, error) {
-	firstNumber, err := findKeyframeSegment(ctx, recording, last.Number)
+// readFromKeyframe returns an MP4 file that starts at the keyframe for the segment at number, and ends before endNumber.
+func (s *Service) readFromKeyframe(ctx context.Context, recording *archive.Recording, number, endNumber uint64, selected source) ([]byte, error) {
+	firstNumber, err := findKeyframeSegment(ctx, recording, number)
 	if err != nil {
 		return nil, err
 	}
 	file := slices.Clone(selected.initSection)
-	for segment, err := range recording.Segments(ctx, firstNumber, last.Number+1) {
+	for segment, err := range recording.Segments(ctx, firstNumber, endNumber) {
 		if err != nil {
 			return nil, err
 		}

@@ -37,6 +37,30 @@ func ReadParameterSets(format media.Format) []byte {
 	return avc.AppendUnits(nil, format.Video[0].SPS, format.Video[0].PPS)
 }
 
+// AddAudioTrack takes a result of BuildInitSection without audio.
+func AddAudioTrack(initSection, audioConfig []byte) ([]byte, error) {
+	format, err := ReadFormat(initSection)
+	if err != nil {
+		return nil, err
+	} else if format.HasAudio() {
+		return nil, fmt.Errorf("the init section has the AAC configuration %x, expected no audio", format.AudioConfig)
+	}
+	built, err := BuildInitSection(&format.Video[0], audioConfig)
+	if err != nil {
+		return nil, err
+	}
+	// A format lacks the pixel aspect ratio, so the original video track replaces the built one.
+	var movie []byte
+	videoTrack := newParser("", initSection).requireChild("moov", "trak")
+	for box := range newParser("", built).requireChild("moov").listChildren() {
+		if box.boxType == "trak" && videoTrack != nil {
+			box, videoTrack = videoTrack, nil
+		}
+		movie = appendWholeBox(movie, box.boxType, box.remaining)
+	}
+	return appendWholeBox([]byte(fileTypeBox), "moov", movie), nil
+}
+
 // ReadFragments returns the fragments of a segment, which is a concatenation of results of Fragment.AppendSlices.
 func ReadFragments(initSection, segment []byte) (fragments []Fragment, _ error) {
 	reader, err := NewReader(io.MultiReader(bytes.NewReader(initSection), bytes.NewReader(segment)))

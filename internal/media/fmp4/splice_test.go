@@ -70,6 +70,21 @@ func TestJoinedFragmentHasTheFramesOfItsPartsAndTheGivenSize(t *testing.T) {
 	require.ErrorContains(t, err, "expected at most 100")
 }
 
+func TestAddedAudioTrackKeepsTheVideoTrack(t *testing.T) {
+	video := avc.BuildPlaceholderFormat(media.Ladder{{Name: "72p", Width: 128, Height: 72}}).Video[0]
+	video.Display = media.Display{QuarterTurnCount: 1, PixelAspectRatio: 1.5}
+	audioConfig := []byte{0x11, 0x90}
+	original, err := BuildInitSection(&video, nil)
+	require.NoError(t, err)
+	expected, err := BuildInitSection(&video, audioConfig)
+	require.NoError(t, err)
+	extended, err := AddAudioTrack(original, audioConfig)
+	require.NoError(t, err)
+	require.Equal(t, expected, extended)
+	_, err = AddAudioTrack(extended, audioConfig)
+	require.ErrorContains(t, err, "expected no audio")
+}
+
 func FuzzRewriteSegment(f *testing.F) {
 	initSection := buildSpliceInitSection(f)
 	f.Add(buildSegment("first", "key", testSilentFrame), []byte("sets"))

@@ -1,0 +1,110 @@
+package replay
+
+import (
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/archive/archivetest"
+	"vaselka/internal/media/fmp4"
+)
+
+// fetchVariant returns the name of the first media playlist that a router lists for userAgent, and the multivariant playlist.
+func (f *fixture) fetchVariant(userAgent string) (name, multivariant string) {
+	multivariant = string(f.route("latest/index.m3u8", "", userAgent).Body()[0])
+	return regexp.MustCompile(`72p\.m3u8.*`).FindString(multivariant), multivariant
+}
+
+// listMediaNames returns the URIs of a playlist's init sections and segments, in order.
+func listMediaNames(playlist string) []string {
+	return regexp.MustCompile(`72p/[^"\n]+`).FindAllString(playlist, -1)
+}
+
+func TestPlaylistKeepsItsAudioTrack(t *testing.T) {
+	for _, hasAudio := range [][]bool{{false, true, false}, {true, false, true}} {
+		log := newIntermittentAudioLog(t, hasAudio...)
+		log.appendEnd()
+		f := startFixture(t, "", log)
+		for _, userAgent := range []string{"Mozilla/5.0", "Lavf/59.27.100"} {
+			name, multivariant := f.fetchVariant(userAgent)
+			assert.Contains(t, multivariant, `CODECS="avc1.42c033,mp4a.40.2"`)
+			assert.NotContains(t, multivariant, `CODECS="avc1.42c033"`)
+			file := ""
+			for _, mediaName := range listMediaNames(f.fetchBody(name)) {
+				body := f.fetchBody(mediaName)
+				if file += body; strings.Contains(mediaName, "init-") {
+					format, err := fmp4.ReadFormat([]byte(body))
+					require.NoError(t, err)
+					assert.Equal(t, []byte{0x11, 0x88}, format.AudioConfig, mediaName)
+				}
+			}
+			assertContinuousAudio(t, file, 3)
+			assert.Len(t, describePictures(t, file, nil), 6)
+		}
+	}
+}
+
+func TestOnlyAGrowingPlaylistWithoutAudioGetsSilence(t *testing.T) {
+	log := newIntermittentAudioLog(t, false, false)
+	f := startFixture(t, "", log)
+	name, multivariant := f.fetchVariant("")
+	assert.Contains(t, multivariant, "mp4a.40.2")
+	assert.Equal(t, []string{"72p/silence-1190-init-0.mp4", "72p/silence-1190-0.m4s", "72p/silence-1190-1.m4s"}, listMediaNames(f.fetchBody(name)))
+	log.appendEnd()
+	f.writeLog(log)
+	f.service.states.expireEntry(testID, 0)
+	name, multivariant = f.fetchVariant("")
+	assert.NotContains(t, multivariant, "mp4a")
+	assert.NotContains(t, f.fetchBody(name), "silence")
+
+	assert.Contains(t, f.fetchRange("72p.m3u8?silence=zz", "").body, `silence is "zz"`)
+	for _, name := range []string{"72p/silence--0.m4s", "72p/silence-11B0-0.m4s", "72p/silence-ffff-0.m4s"} {
+		assert.Equal(t, http.StatusNotFound, f.fetchRange(name, "").status, name)
+	}
+}
+
+func TestPlaylistGrowsWhileTheHostIsAway(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(2, true)
+	log.appendGap()
+	f := startFixture(t, "", log)
+	name, _ := f.fetchVariant("")
+	assert.True(t, strings.HasSuffix(f.fetchBody(name), "#EXT-X-GAP\n#EXTINF:1,\n72p/gap-2.m4s\n"))
+	browserName, _ := f.fetchVariant("Mozilla/5.0")
+	growing := f.fetchBody(browserName)
+	assert.True(t, strings.HasSuffix(growing, "72p/1.m4s\n#EXTINF:1,\n72p/gap-2.m4s\n"), growing)
+
+	log.appendEnd()
+	f.writeLog(log)
+	f.service.states.expireEntry(testID, 0)
+	assert.Equal(t, listMediaNames(growing), listMediaNames(f.fetchBody(browserName)), "no listed segment is removed")
+	laterName, _ := f.fetchVariant("Mozilla/5.0")
+	assert.True(t, strings.HasSuffix(f.fetchBody(laterName), "72p/1.m4s\n#EXT-X-ENDLIST\n"))
+}
+
+func TestKnownIssueFilledGapRenamesAListedSegment(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(3, true)
+	all := archivetest.SplitIntoSegments(log.records)
+	before := listMediaNames(startFixtureWithBatches(t, all[:1], all[2:]).fetchBody("72p.m3u8"))
+	after := listMediaNames(startFixtureWithBatches(t, all[:1], all[2:], all[1:2]).fetchBody("72p.m3u8"))
+	require.Equal(t, [2]string{"72p/gap-1.m4s", "72p/1.m4s"}, [2]string{before[2], after[2]}, "if the name stays, make this test assert that")
+	t.Skip("expected failure of MEDIA-604: a filled gap has another URI under the same media sequence number")
+}
+
+func TestKnownIssueReplaySegmentStartsWithoutAKeyframe(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(1, true)
+	log.appendSegments(7, false)
+	log.appendEnd()
+	f := startFixture(t, "", log)
+	names := listMediaNames(f.fetchBody("72p.m3u8"))
+	fragments, err := fmp4.ReadFragments([]byte(f.fetchBody(names[0])), []byte(f.fetchBody(names[len(names)-1])))
+	require.NoError(t, err)
+	require.False(t, fragments[0].Video[0].IsKeyframe, "if every listed segment starts with a keyframe, make this test assert that")
+	t.Skip("expected failure of MEDIA-604: hls.js and Shaka show no new picture from a seek into this segment until the next keyframe")
+}
