@@ -13,19 +13,19 @@ Stock players get the whole playlist. Each line of this table was a failure of a
 
 | First version | What happened | Now |
 |---|---|---|
-| The host's last absence is listed as gaps | hls.js and Shaka never reported the end | A gap is listed once media follows it |
+| The host's last absence is listed as gaps | hls.js and Shaka never reported the end | A final playlist leaves it out. A browser plays that of a growing one [as gray media](bugs/media-604-clips-and-replays-in-players.md). |
 | `PLAYLIST-TYPE:EVENT` | Shaka 5 started at the live edge, reached the end of the list, and stayed there for good although the list grew. Its element kept the old duration. | No type while it grows. Shaka then takes the list for a sliding window, and skips 5 s if it starts at the beginning. |
 | `EXT-X-START:TIME-OFFSET=0` | Shaka ignores 0 | 0.001 |
 | Backup variants for ffmpeg | It loads all of them, and logs an error for the second host | One edge |
 
 `EVENT` was tried again together with `EXT-X-START`. Shaka 5.3.8 then showed every second, but after a seek to the end of its range it stayed there for the remaining 48 s of the run.
-hls.js 1.7.4 that waits before two gaps aborts its request for the segment after them, and continues with the next one (3 of 3 pages).
+hls.js 1.7.4 that waits before two marked gaps aborts its request for the segment after them, and continues with the next one (3 of 3 pages).
 
 A clip by cue first took the cue's dates from the state that the request found, which is up to 3 s old. Right after a deal of 10 minutes sold out, the answer was 409 with a
 `Retry-After` of 10 minutes, and right after its start 404. Such a request now waits until the recording reaches its own arrival, and reads the cue again from each state.
 On a running show, an unknown cue's 404 and a running deal's 409 take up to 3 s in return.
 
-ffmpeg keeps the first init section of a playlist. Its segments therefore carry their parameter sets from the first change on, under other names. All others get the bytes that were broadcast.
+ffmpeg keeps the first init section of a playlist. Its segments therefore carry their parameter sets, under other names, if those change or still can. All others get the bytes that were broadcast.
 
 A segment that was cut short can be replaced by a longer one from the other archiver. A checksum in each name would make the playlist incompressible, so a name has the
 duration instead, unless that is 1 s.
@@ -33,9 +33,12 @@ duration instead, unless that is 1 s.
 ## MP4
 
 A file with one sample table needs every fragment before its first byte, and memory for every sample. A fragmented one needs only the sizes, which the index has. It has
-a length, byte ranges and a `sidx` box before any media is read: 6 ms to the first byte of 60 s. At most 2,048 checkpoints serve as both that box and the map for ranges.
+a length, byte ranges and a `sidx` box before any media is read: 6 ms to the first byte of 60 s. At most 16,384 checkpoints serve as both that box and the map for ranges.
 
-The first version parsed each fragment and wrote it again. That gives the listed size only while the writer is unchanged, and it changed the same day. Fields are now patched in place.
+The first version parsed each fragment and wrote it again, which gives the listed size only while the writer is unchanged. The second patched the parts in place, with several
+in one `sidx` reference, and [seeks skipped them](bugs/media-604-clips-and-replays-in-players.md). Each group of pictures is now joined into one fragment, whose `mdat` box is padded to the listed size.
+Two other layouts were rejected from what is known of ffmpeg's demuxer, and not built. With a reference for each segment, a seek lands in a fragment without a keyframe. With a run for each part, which would
+interleave the audio, a backward seek misplaces samples.
 
 A change of the audio format is refused with its date. From their formats, neither alternative is right in ffmpeg, and they were not built: it ignores a fragment's sample description, and plays one of two tracks.
 
