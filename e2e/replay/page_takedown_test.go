@@ -29,7 +29,7 @@ func TestTakedownClearsAReplay(t *testing.T) {
 		isRouterPaused bool
 	}{{script: "void (video.playbackRate = 0.1)"}, {script: "playback.setPaused(true)"}, {script: "playback.setPaused(true)", isRouterPaused: true}} {
 		require.NoError(t, page.Navigate(t.Context(), s.cluster.PlaybackURL+"/watch/shop?broadcast=latest"))
-		harness.WaitForScript(t, page, `deals.innerText.includes("shirt") && video.buffered.end(0) > 7.5`)
+		harness.WaitForScript(t, page, `deals.innerText.includes("shirt") && playback.getStatus().bufferSeconds + video.currentTime > 7.5`)
 		runScript(t, page, test.script)
 		if test.isRouterPaused {
 			require.NoError(t, router.Signal(syscall.SIGSTOP))
