@@ -105,7 +105,7 @@ func TestKnownIssueSwitchBetweenUnrelatedEncodersRepeatsFrames(t *testing.T) {
 		backup.waitUntilOnAir()
 		frames := channel.listFrames()
 		index := slices.IndexFunc(frames, func(frame encoder.FrameInfo) bool { return frame.SessionID == backup.session.ID })
-		repeatedCount = int(frames[index-1].Index) + 1 - int(frames[index].Index)
+		repeatedCount = frames[index-1].Index + 1 - frames[index].Index
 	})
 	require.Positive(t, repeatedCount, "MEDIA-602 has disappeared")
 	t.Skipf("MEDIA-602: the switch repeats %d frames", repeatedCount)

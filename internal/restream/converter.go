@@ -115,6 +115,8 @@ func (c *converter) convertRecord(next step) ([]packet, error) {
 			packets = append(packets, packet{frame, c.format})
 		}
 	}
+	// Audio that precedes the keyframe of another audio format would be declared as the previous one.
+	packets = slices.DeleteFunc(packets, func(next packet) bool { return next.Track == media.AudioTrack && !next.format.hasAudioOf(c.format) })
 	if !slices.ContainsFunc(packets, func(next packet) bool { return next.Track != media.AudioTrack }) {
 		c.skippedTicks, c.isDecodable = c.skippedTicks+record.Duration, false
 		return nil, nil

@@ -94,9 +94,11 @@ func TestKeyframeIsPresentedAfterAllEarlierPictures(t *testing.T) {
 
 func TestAudioFromBeforeTheFirstPictureIsDropped(t *testing.T) {
 	c := newConversion(t)
-	c.audioTime -= 10 * audioFrameTicks
-	c.addSegment(media.KindPart, 45*audioFrameTicks)
-	require.Equal(t, 45, c.requireContinuousAudio(0))
+	for range 2 {
+		c.next.DiscontinuityCount, c.audioTime = c.next.DiscontinuityCount+1, c.audioTime-10*audioFrameTicks
+		c.addSegment(media.KindPart, 45*audioFrameTicks)
+	}
+	require.Equal(t, 2*45, c.requireContinuousAudio(0))
 }
 
 func TestStreamWithoutAudioGetsSilenceInItsLastFormat(t *testing.T) {
