@@ -199,3 +199,34 @@ func TestRestoreSkipsTheRevocationsOfAnotherAuthority(t *testing.T) {
 		})
 	}
 }
+
+func TestChannelOfAnOlderBackupLiftsNoRestrictionOfANewerOne(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		original, recovered, ctx := newFixture(t), newFixture(t), t.Context()
+		var keys []admin.IssuedKey
+		var backups []admin.Backup
+		for _, isPublic := range []bool{true, false} {
+			key, err := original.client.ProvisionChannel(ctx, "shop", "")
+			require.NoError(t, err)
+			_, err = original.Channels.Update(ctx, "shop", func(entry channelEntry) (metadata.Channel, error) {
+				entry.Value.Settings.IsPublic, entry.Value.Settings.IsSuspended = isPublic, !isPublic
+				return entry.Value, nil
+			})
+			require.NoError(t, err)
+			time.Sleep(2 * time.Second)
+			backup, err := original.client.Backup(ctx)
+			require.NoError(t, err)
+			keys, backups = append(keys, key), append(backups, backup)
+		}
+		_, err := recovered.client.RestoreBackup(ctx, backups[0])
+		require.NoError(t, err)
+		require.NoError(t, recovered.client.DeleteChannel(ctx, "shop"))
+		_, err = recovered.client.RestoreBackup(ctx, backups[1])
+		require.NoError(t, err)
+		channel := recovered.readChannel(t, "shop")
+		assert.Equal(t, metadata.ChannelSettings{IsSuspended: true}, channel.Settings)
+		assert.False(t, channel.AcceptsStreamKey(keys[0].StreamKey))
+		assert.True(t, channel.AcceptsStreamKey(keys[1].StreamKey))
+	})
+}

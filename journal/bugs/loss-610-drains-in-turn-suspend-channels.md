@@ -1,4 +1,4 @@
-# Drains in turn suspend live channels
+# LOSS-610: Drains in turn suspend live channels
 
 **Found by** an independent test of the log.
 

@@ -14,6 +14,9 @@ A restored channel with revoked viewers gets a `RevocationID`, without which edg
 
 A restore skips a channel whose ID is in use, under the same tombstone as `--archived-id`, so concurrent requests cannot both take an ID.
 
+**The fix's own bug.** A second test recovered from an older backup, deleted the channel and restored a newer one. The last state then derived from the older backup, and lifted the newer one's restrictions.
+etcd now keeps the time of the oldest backup that it has restored. For a newer one, the channel gets the restrictions of both, and no key that either has revoked (`TestChannelOfAnOlderBackupLiftsNoRestrictionOfANewerOne`).
+
 **Rejected.** Keeping every state for ever: with a channel per show, 20,000 a day of about 500 bytes would fill etcd's quota within a year (calculated).
 
 **Cost.** One key per deletion for 7 days, and a tombstone per restored channel for up to 2 minutes. A deletion followed by a restore no longer rolls a channel's settings back.

@@ -15,6 +15,9 @@
 **Wrong guess.** Cutting every peer until its first answer looked safer. By reading etcd, a leader's heartbeat can pass the cut, and the member's first proposal is then dropped and repeated only after its request timeout.
 So a peer is cut once a probe has failed, and not during the first.
 
-**Cost.** A member that was down when another started joins it up to 0.2 s later.
+**A second test** rolled a node back while its peers ran. They learned of it only at their next poll, up to a second later, which was enough for its writes.
+A connection that ends now starts a probe, and a refused connection cuts the peer until it answers again.
+
+**Cost.** A member that restarts joins the others up to 0.2 s later.
 
 **Tests.** `TestOnlyProcessesOfThisProtocolVersionWriteToEtcd` and `TestControlNodeThatMissedTheUpgradeChangesNothing`. `TestUpgradeWithAStop` expected a stray edge to be healthy, and now expects the opposite.

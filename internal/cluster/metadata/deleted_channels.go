@@ -12,7 +12,7 @@ const (
 	deletedChannelReclaimInterval = time.Hour
 )
 
-// DeletedChannel is what a channel was at its deletion, which is newer than any backup that has it. Its key is the channel's ID.
+// DeletedChannel is what a channel was at its deletion. Its key is the channel's ID.
 type DeletedChannel struct {
 	Channel Channel `json:"channel"`
 	// DeletedAt is zero if only the ID and the suspension are known, from a backup.

@@ -52,7 +52,14 @@ func (c *Channels) Restore(ctx context.Context, backup ChannelBackup) (outcome R
 		missing, outcome.ExistingNames, outcome.RenamedNames = state.selectMissing(backup)
 		outcome.ExistingNames = slices.DeleteFunc(outcome.ExistingNames, func(name string) bool { return createdNames[name] })
 		missing = slices.DeleteFunc(missing, func(item *restoredChannel) bool { return createdNames[item.name] })
-		if err := c.createBatches(ctx, missing, state); err != nil {
+		var others []Clause
+		if !backup.IsOfThisHistory && (!state.oldestBackup.Exists() || backup.CreatedAt.Before(state.oldestBackup.Value)) {
+			write, err := c.selectRestores().BuildPut(oldestBackupKey, backup.CreatedAt)
+			if others = append(others, write); err != nil {
+				return RestoreOutcome{}, err
+			}
+		}
+		if err := c.createBatches(ctx, missing, state, others); err != nil {
 			return RestoreOutcome{}, err
 		}
 		for _, item := range missing {
@@ -66,6 +73,25 @@ func (c *Channels) Restore(ctx context.Context, backup ChannelBackup) (outcome R
 			return outcome, c.client.replaceEmptySuffix(ctx, restoredHistorySuffix)
 		}
 	}
+}
+
+const oldestBackupKey = "oldest-backup"
+
+// selectRestores returns the table that has the time of the oldest backup of another history from which channels were created.
+func (c *Channels) selectRestores() *Table[time.Time] {
+	return NewTable[time.Time](c.client, "restores")
+}
+
+// mergeRestrictions returns a channel of a backup that is newer than the one of originTime, from which deleted may derive. Either
+// can have restrictions that the other lacks.
+func mergeRestrictions(channel, deleted Channel, originTime time.Time) Channel {
+	channel.Settings.IsSuspended = channel.Settings.IsSuspended || deleted.Settings.IsSuspended
+	channel.Settings.IsPublic = channel.Settings.IsPublic && deleted.Settings.IsPublic
+	channel.EnforcesTokens = channel.EnforcesTokens || deleted.EnforcesTokens
+	channel.StreamKeys = slices.DeleteFunc(slices.Clone(channel.StreamKeys), func(key StreamKey) bool {
+		return key.CreatedAt.Before(originTime) && !slices.ContainsFunc(deleted.StreamKeys, func(other StreamKey) bool { return other.SHA256 == key.SHA256 })
+	})
+	return channel
 }
 
 type restoredChannel struct {
@@ -83,6 +109,7 @@ type restoreState struct {
 	// lastForgottenTime is that of the last deletion that deleted lacks.
 	lastForgottenTime time.Time
 	revokedViewers    []RevokedViewer
+	oldestBackup      Entry[time.Time]
 }
 
 // readRestoreState reads the tombstones first, so that a creation or deletion which a later read misses fails a batch's conditions.
@@ -103,6 +130,9 @@ func (c *Channels) readRestoreState(ctx context.Context) (state restoreState, er
 	if state.revokedViewers, err = c.ListRevokedViewers(ctx, 0); err != nil {
 		return state, err
 	}
+	if state.oldestBackup, err = c.selectRestores().Get(ctx, oldestBackupKey); err != nil {
+		return state, err
+	}
 	forgotten, err := c.deleted.ReadFloor(ctx)
 	state.lastForgottenTime = forgotten.Value.DeletedAt
 	return state, err
@@ -118,6 +148,7 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 		hasRevokedViewers[viewer.ChannelID] = true
 	}
 	mayHaveBeenDeleted := backup.IsOfThisHistory || !s.lastForgottenTime.IsZero() && !s.lastForgottenTime.Before(backup.CreatedAt)
+	followsRestoredBackup := !backup.IsOfThisHistory && s.oldestBackup.Exists() && backup.CreatedAt.After(s.oldestBackup.Value)
 	// If the backup itself has an ID twice, the later channel is the renamed one, and keeps it.
 	for _, name := range slices.SortedFunc(maps.Keys(backup.Channels), func(a, b string) int {
 		return cmp.Or(backup.Channels[b].CreatedAt.Compare(backup.Channels[a].CreatedAt), cmp.Compare(a, b))
@@ -132,7 +163,9 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 			continue
 		}
 		isIDUsed[channel.ID] = true
-		if deleted, isDeleted := s.deleted[channel.ID]; deleted.HasState() {
+		if deleted, isDeleted := s.deleted[channel.ID]; deleted.HasState() && followsRestoredBackup {
+			channel = mergeRestrictions(channel, deleted.Channel, s.oldestBackup.Value)
+		} else if deleted.HasState() {
 			channel = deleted.Channel
 		} else if isDeleted || mayHaveBeenDeleted {
 			channel.Settings.IsSuspended = true
@@ -149,7 +182,7 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 }
 
 // createBatches sets isCreated of the channels whose batch had no conflict.
-func (c *Channels) createBatches(ctx context.Context, channels []*restoredChannel, state restoreState) error {
+func (c *Channels) createBatches(ctx context.Context, channels []*restoredChannel, state restoreState, others []Clause) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(restoreConcurrency)
 	for len(channels) > 0 && ctx.Err() == nil {
@@ -160,16 +193,16 @@ func (c *Channels) createBatches(ctx context.Context, channels []*restoredChanne
 		}
 		batch := channels[:count]
 		channels = channels[count:]
-		group.Go(func() error { return c.createBatch(ctx, batch, state) })
+		group.Go(func() error { return c.createBatch(ctx, batch, state, others) })
 	}
 	cancelErr := ctx.Err()
 	return cmp.Or(group.Wait(), cancelErr)
 }
 
-// createBatch creates all channels in one transaction, on the conditions of CreateWithUsedID, or none.
-func (c *Channels) createBatch(ctx context.Context, batch []*restoredChannel, state restoreState) error {
+// createBatch creates all channels and applies others in one transaction, on the conditions of CreateWithUsedID, or does nothing.
+func (c *Channels) createBatch(ctx context.Context, batch []*restoredChannel, state restoreState, others []Clause) error {
 	floors, floorKey := c.tombstones.floors()
-	clauses := []Clause{floors.BuildCondition(floorKey, state.floorRevision)}
+	clauses := append([]Clause{floors.BuildCondition(floorKey, state.floorRevision)}, others...)
 	for index, item := range batch {
 		idKey := formatIDTombstoneKey(item.channel.ID)
 		catalogWrite, catalogErr := c.catalog.BuildPut(item.name, item.channel.buildCatalogEntry())

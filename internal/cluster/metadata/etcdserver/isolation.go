@@ -3,9 +3,12 @@ package etcdserver
 import (
 	"context"
 	"crypto/x509"
+	"errors"
+	"net"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -38,6 +41,9 @@ func (m *Member) isolateMembers(ctx context.Context, running *runningMember) {
 				continue
 			}
 			address := strings.TrimPrefix(member.PeerURLs[0], raftScheme)
+			if _, isClosed := m.closedPeers.LoadAndDelete(address); isClosed {
+				startProbe(address)
+			}
 			// A member of an earlier release would accept the writes of its own node, which drop what that does not know.
 			isCompatible, isKnown := m.peerCompatibility.Load(address)
 			if !isKnown {
@@ -72,4 +78,27 @@ func (m *Member) mayBeRevoked(address string) bool {
 	}
 	certificate, isKnown := m.peerCertificates.Load(address)
 	return !isKnown || m.config.Credentials.CheckRevocation(certificate.(*x509.Certificate)) != nil
+}
+
+// dialAndMonitor makes the end of a peer's process, whose successor may be of another release, lead to a probe and then to a cut.
+// A timeout cuts nobody, because the peer may only be slow.
+func (m *Member) dialAndMonitor(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := m.peerTransport.DialContext(ctx, network, address)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		m.peerCompatibility.Delete(address)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return monitoredSocket{socket, func() { m.closedPeers.Store(address, nil) }}, nil
+}
+
+type monitoredSocket struct {
+	net.Conn
+	onClose func()
+}
+
+func (s monitoredSocket) Close() error {
+	s.onClose()
+	return s.Conn.Close()
 }

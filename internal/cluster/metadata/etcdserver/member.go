@@ -47,7 +47,9 @@ type Member struct {
 	peerCertificates sync.Map
 	// peerCompatibility maps a Raft address to whether its last answer shows that it has statusPath, which earlier releases lack.
 	peerCompatibility sync.Map
-	linkMutex         sync.Mutex
+	// closedPeers has the Raft addresses to which a connection has ended since isolateMembers last looked.
+	closedPeers sync.Map
+	linkMutex   sync.Mutex
 
 	// running is nil until etcd has started, and stoppedStatus until the data has been read.
 	running       atomic.Pointer[runningMember]
@@ -98,7 +100,7 @@ func NewMember(config Config, client *metadata.Client) (*Member, error) {
 	// monitorCluster would otherwise make a handshake with each member every clusterCheckDelay.
 	peerTransport.MaxIdleConnsPerHost, peerTransport.IdleConnTimeout = 1, 2*clusterCheckDelay
 	peerTransport.Proxy, peerTransport.DialTLSContext = nil, func(ctx context.Context, _, address string) (net.Conn, error) {
-		return m.dialPeer(ctx, peerTransport.DialContext, address)
+		return m.dialPeer(ctx, m.dialAndMonitor, address)
 	}
 	m.witnesses = newWitnessService(m.readCurrentRecord)
 	return m, nil
