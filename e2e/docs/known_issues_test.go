@@ -3,9 +3,7 @@
 package docs
 
 import (
-	"path/filepath"
 	"regexp"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -14,16 +12,29 @@ import (
 	"vaselka/e2e/harness"
 )
 
-func TestKnownIssuesListEachExpectedFailure(t *testing.T) {
-	listIDs := func(pattern string, paths ...string) (ids []string) {
-		for _, path := range paths {
-			for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(harness.ReadTextFile(t, path), -1) {
-				ids = append(ids, match[1])
-			}
-		}
-		return slices.Compact(slices.Sorted(slices.Values(ids)))
+const (
+	knownIssuesPath = "../../docs/known-issues.md"
+	issueIDPattern  = `([A-Z]+-\d+)`
+)
+
+// listMatches returns the first group of each match of pattern.
+func listMatches(pattern, text string) (matches []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		matches = append(matches, match[1])
 	}
-	testPaths, err := filepath.Glob("../*/*_test.go")
-	require.NoError(t, err)
-	assert.Equal(t, listIDs(`Known(?:Issue|Error)\(t, "([A-Z]+-\d+)"`, testPaths...), listIDs(`(?m)^\| ([A-Z]+-\d+) \|`, "../../docs/known-issues.md"))
+	return matches
+}
+
+func TestKnownIssuesListEachExpectedFailure(t *testing.T) {
+	const namePattern = `(TestKnownIssue[A-Z]\w+)`
+	page := harness.ReadTextFile(t, knownIssuesPath)
+	source := harness.RunProgram(t, "git", "-C", "../..", "grep", "-hE", "Known(Issue|Error)", "--", "*_test.go", ":!internal/lab/ci")
+	assert.ElementsMatch(t, listMatches(`(?m)^func `+namePattern, source), listMatches(namePattern, page))
+	assert.Subset(t, listMatches(issueIDPattern, page), listMatches(`Known(?:Issue|Error)\(t, "`+issueIDPattern, source))
+}
+
+func TestReadmeListsEachKnownIssueInOrder(t *testing.T) {
+	expectedIDs := listMatches(`(?m)^\| `+issueIDPattern+` \|`, harness.ReadTextFile(t, knownIssuesPath))
+	require.NotEmpty(t, expectedIDs)
+	assert.Equal(t, expectedIDs, listMatches(`(?m)^- `+issueIDPattern+`:`, harness.ReadTextFile(t, "../../README.md")))
 }
