@@ -925,7 +925,7 @@ components:
         omitted_outputs: { type: array, items: { $ref: "#/components/schemas/OmittedOutput" }, description: "A backup lacks their keys, so a restore cannot create them" }
         pathway_weights: { type: object, additionalProperties: { type: integer }, description: Only a recovery restores them }
         drained_regions: { type: array, items: { type: string }, description: Only a recovery restores them }
-        store_identities: { type: object, additionalProperties: { type: string }, description: "The identity of each store of recordings, by the hash of its URL" }
+        store_identities: { type: object, additionalProperties: { type: string }, description: "The identity of each store of recordings, by the hash of its URL, and no-legacy-store if no earlier release has recorded" }
         authority_ids: { type: array, items: { type: string }, description: A cluster that trusts none of these CAs skips revoked_certificates }
         suspended_deleted_ids: { type: array, items: { type: string }, description: IDs of the channels that were suspended when they were deleted }
         revoked_admin_tokens: { type: array, items: { type: string }, description: "Names that no later restore creates; since version 3" }

@@ -48,7 +48,7 @@ func openDirectory(t testing.TB, directory string) *archive.Archive {
 // writeFixture stores a held broadcast of 300 segments, of which 290 and 291 are missing, with a page of segments and one of cues.
 func writeFixture(t *testing.T, directory string) {
 	require.NoError(t, os.MkdirAll(directory+"/v1", 0o750))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, archive.IdentityKey), []byte("fixture\n"), 0o640))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, archive.IdentityKey), []byte(objectstore.GenerateIdentity()), 0o640))
 	log := buildLog(300)
 	for index := range 10 {
 		log.Records[5*index].Cues = []media.Cue{buildStoredCue(index)}

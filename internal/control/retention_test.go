@@ -95,3 +95,26 @@ func TestRecoveredClusterExpectsTheStoreOfItsBackup(t *testing.T) {
 		require.Equal(t, "first", identity)
 	})
 }
+
+func TestOnlyANewClusterIsKnownToHaveNoLegacyStore(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		original, recovered, ctx := newFixture(t), newFixture(t), t.Context()
+		identities := metadata.NewStoreIdentities(recovered.Channels.GetClient())
+		original.createRecordedChannel(t, "shop")
+		require.NoError(t, metadata.NewStoreIdentities(original.Channels.GetClient()).SelectStore("file:///recordings").CheckNoLegacyStore(ctx))
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
+		require.NoError(t, err)
+		backup, err := original.backup(request, noBody{})
+		require.NoError(t, err)
+
+		backup.StoreIdentities = nil // An earlier release has none.
+		_, err = recovered.restoreBackup(request, backup)
+		require.NoError(t, err)
+		recovered.createRecordedChannel(t, "other")
+		require.Error(t, identities.SelectStore("file:///recordings").CheckNoLegacyStore(ctx))
+		_, err = identities.SelectStore("file:///recordings").RegisterIdentity(ctx, "first")
+		require.NoError(t, err)
+		require.NoError(t, identities.SelectStore("file:///replacement").CheckNoLegacyStore(ctx))
+	})
+}

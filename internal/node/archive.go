@@ -23,6 +23,9 @@ func (c *commonConfig) addArchiveFlag(flags *pflag.FlagSet, role topology.Role) 
 // openArchive leaves n.archive nil without --archive-url.
 func (n *Node) openArchive() error {
 	if n.config.archiveURL == "" {
+		if n.self.Role == topology.RoleControl {
+			n.addIdentityTask(n.markNoLegacyStore)
+		}
 		return nil
 	}
 	var registry objectstore.Registry
@@ -34,20 +37,33 @@ func (n *Node) openArchive() error {
 		return fmt.Errorf("--archive-url: %w", err)
 	}
 	if n.archive = archive.New(store); registry != nil {
-		n.addTask(func(ctx context.Context) { n.establishStoreIdentity(ctx, store) })
+		n.addIdentityTask(store.EstablishIdentity)
 	}
 	return nil
 }
 
-// establishStoreIdentity retries until it has succeeded or ctx ends. A request that needs the identity earlier reports its absence.
-func (n *Node) establishStoreIdentity(ctx context.Context, store *objectstore.SharedStore) {
-	const retryInterval, attemptTimeout = time.Second, 10 * time.Second
-	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, retryInterval) {
-		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-		err := store.EstablishIdentity(attemptContext)
-		if cancel(); err == nil {
-			return
-		}
-		n.logger.Debug("the store's identity will be established later", "error", err)
+// markNoLegacyStore lets a cluster of an earlier release that does not record accept an empty directory later.
+func (n *Node) markNoLegacyStore(ctx context.Context) error {
+	if err := metadata.NewChannels(n.etcd).CheckPopulated(ctx); err != nil {
+		return err
 	}
+	if err := n.directory.WaitUntilConfirmed(ctx); err != nil || len(n.directory.ListNodes(topology.RoleArchiver)) > 0 {
+		return err
+	}
+	return metadata.NewStoreIdentities(n.etcd).MarkNoLegacyStore(ctx)
+}
+
+// addIdentityTask retries attempt until it has succeeded. A request that needs the identity earlier reports its absence.
+func (n *Node) addIdentityTask(attempt func(context.Context) error) {
+	const retryInterval, attemptTimeout = time.Second, 10 * time.Second
+	n.addTask(func(ctx context.Context) {
+		for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, retryInterval) {
+			attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+			err := attempt(attemptContext)
+			if cancel(); err == nil {
+				return
+			}
+			n.logger.Debug("the store's identity will be established later", "error", err)
+		}
+	})
 }

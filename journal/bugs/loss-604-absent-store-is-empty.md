@@ -15,23 +15,32 @@ An absent key was the only sign of an absent recording, so archivers started a n
 A store has `v1/identity`, which etcd and backups also have, by the store's URL. `objectstore.SharedStore` reports an absence, or the end of a listing, only after it has read the expected identity.
 A directory is also verified before and after each write. A bucket's 404 needs an S3 error document. The guide names the permissions.
 
-A control node or archiver creates the identity only if etcd has none, and not before a new cluster has its first channel or its restore. Routers and edges expect the first that they see.
+A control node or archiver creates the identity only if etcd has none, and not before a new cluster has its first channel or its restore. Routers and edges expect the first that they see with a valid checksum.
 Until a store of an earlier release has one, any of its channels stands for it.
+
+An empty directory gets an identity only if etcd's table has an entry, which rules out an unregistered store of an earlier release. A new cluster writes `no-legacy-store` in the transaction
+that precedes its first channel. So does an upgraded control node without `--archive-url` that sees no archiver. Otherwise the operator creates an empty `v1/identity`. A bucket is no mount point, and needs neither.
 
 | Option | Why not |
 |---|---|
 | Refuse an absent root directory | A mount point exists while nothing is mounted. |
 | Keep the identity in the archiver's data directory | A new archiver, and every recovery, would create a second store. |
+| Let a store with data displace an identity that began in an empty one | The media in the mount point is lost by then, and a mount point can have files of an earlier release. |
+| Take an archiver's data directory as proof of earlier recordings | One that uploads from memory leaves nothing there, and a new machine has none. |
+| Accept an empty directory after a delay | A mount can take longer. |
 | Verify every request to a bucket | It would double the requests, and `If-Match` already proves which store has the root. |
 
 The first version failed when another node registered the identity at the same moment. A new cluster's first change of a retention was pending in 1 of 240 starts, and in 0 of 800 once a node took that identity.
-It also recorded nothing in a new store while the control nodes had the previous release, which refuses the table. An archiver now creates the identity anyway, and registers it later.
+It also recorded nothing in a new store while the control nodes had the previous release, which refuses the table. The second had an archiver create the identity anyway, and register it later.
+
+An independent test of that fix then found two bugs. In the upgrade, a node that started before its mount made the mount point the store: 6 shows lost 18 to 21 segments each, and the real store was refused.
+"No entry" had been taken for "no store". And an edge that first saw a damaged identity expected it until its restart, because the identity had no checksum.
 
 ## Cost
 
 An absence, a complete listing, a creation and a deletion take one more read. A lost store's replacement at the same URL needs its identity from the operator.
-A cluster that is recovered from a backup of an earlier release, while its store is absent, still creates a new one, and then refuses the real one.
+A cluster of an earlier release whose `file://` store has no recording needs the empty file, and spools until then.
 
 ## Tests
 
-`shared_test.go` in `internal/archive/objectstore`, and `TestRecoveredClusterExpectsTheStoreOfItsBackup` in `internal/control`.
+`shared_test.go` in `internal/archive/objectstore`, and `TestRecoveredClusterExpectsTheStoreOfItsBackup` and `TestOnlyANewClusterIsKnownToHaveNoLegacyStore` in `internal/control`.

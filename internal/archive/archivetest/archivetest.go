@@ -17,7 +17,7 @@ func Open(t testing.TB) (*archive.Archive, string) {
 	url := objectstore.FormatDirectoryURL(t.TempDir())
 	store, err := objectstore.Open(url)
 	require.NoError(t, err)
-	require.NoError(t, store.Put(t.Context(), archive.IdentityKey, []byte("test")))
+	require.NoError(t, store.Put(t.Context(), archive.IdentityKey, []byte(objectstore.GenerateIdentity())))
 	opened, err := archive.Open(url)
 	require.NoError(t, err)
 	return opened, url

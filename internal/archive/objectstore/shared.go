@@ -9,6 +9,8 @@ import (
 	"iter"
 	"strings"
 	"sync/atomic"
+
+	"vaselka/internal/media"
 )
 
 // Registry keeps a store's identity outside the store.
@@ -19,6 +21,8 @@ type Registry interface {
 	RegisterIdentity(ctx context.Context, identity string) (string, error)
 	// CheckCreation returns an error while the registry may lack the identity of a store that exists.
 	CheckCreation(ctx context.Context) error
+	// CheckNoLegacyStore returns an error while a store from before identities may exist, and is not registered.
+	CheckNoLegacyStore(ctx context.Context) error
 }
 
 // SharedConfig describes a SharedStore.
@@ -30,8 +34,8 @@ type SharedConfig struct {
 }
 
 // SharedStore is a Store on other machines, in whose place an empty mount point or another bucket can appear. It reports an absence only
-// if the store has the expected identity, which is the registered one or else the first that it has seen. Every call returns when its
-// context ends.
+// if the store has the expected identity, which is the registered one or else the first intact one that it has seen. Every call returns
+// when its context ends.
 type SharedStore struct {
 	SharedConfig
 	store Store
@@ -55,7 +59,19 @@ func OpenShared(rawURL string, config SharedConfig) (*SharedStore, error) {
 	return &SharedStore{SharedConfig: config, store: store, verifiesAll: isDirectory}, nil
 }
 
-// readIdentity returns "" if the store has none.
+// GenerateIdentity returns a random identity that ends with its checksum.
+func GenerateIdentity() string { return appendChecksum(rand.Text()) }
+
+func appendChecksum(random string) string {
+	return fmt.Sprintf("%s-%08x", random, media.Checksum([]byte(random)))
+}
+
+func hasValidChecksum(identity string) bool {
+	random, _, _ := strings.Cut(identity, "-")
+	return identity == appendChecksum(random)
+}
+
+// readIdentity returns "" if the store has none. The version is "" unless the object exists.
 func (s *SharedStore) readIdentity(ctx context.Context) (string, Version, error) {
 	data, version, err := s.store.Get(context.WithValue(ctx, durableReadKey{}, nil), s.IdentityKey)
 	if errors.Is(err, ErrNotFound) {
@@ -98,25 +114,40 @@ func (s *SharedStore) readOrCreateIdentity(ctx context.Context) (string, error) 
 		return *expected, nil
 	}
 	identity, version, err := s.readIdentity(ctx)
-	if err != nil || identity != "" {
+	if err != nil || hasValidChecksum(identity) {
 		return identity, err
+	} else if identity != "" {
+		return "", fmt.Errorf("%s is damaged: it has %.40q; truncate it to have a new identity written", s.IdentityKey, identity)
 	}
-	if !s.hasLegacyObjects(ctx) {
-		if s.legacyKey.Load() != nil {
-			return "", fmt.Errorf("the store is absent: it no longer has %s", *s.legacyKey.Load())
-		} else if err := s.Registry.CheckCreation(ctx); err != nil {
-			return "", err
-		}
+	if err := s.checkCreation(ctx, version != ""); err != nil {
+		return "", err
 	}
 	// A restore or another node may have registered one before that check.
 	if identity, err = s.Registry.ReadIdentity(ctx); err != nil || identity != "" {
 		return identity, err
 	}
-	identity = rand.Text()
+	identity = GenerateIdentity()
 	if _, err = s.store.CompareAndSwap(ctx, s.IdentityKey, version, []byte(identity+"\n")); errors.Is(err, ErrConflict) {
 		return s.readOrCreateIdentity(ctx)
 	}
 	return identity, err
+}
+
+// checkCreation returns an error unless a store without an identity may get one. An operator's empty IdentityKey shows that a
+// directory is not a mount point.
+func (s *SharedStore) checkCreation(ctx context.Context, hasEmptyIdentity bool) error {
+	if s.hasLegacyObjects(ctx) {
+		return nil
+	} else if key := s.legacyKey.Load(); key != nil {
+		return fmt.Errorf("the store is absent: it no longer has %s", *key)
+	}
+	if err := s.Registry.CheckCreation(ctx); err != nil || !s.verifiesAll || hasEmptyIdentity {
+		return err
+	}
+	if err := s.Registry.CheckNoLegacyStore(ctx); err != nil {
+		return fmt.Errorf("%w; mount the store, or if it has no recording yet, create the empty file %s in it", err, s.IdentityKey)
+	}
+	return nil
 }
 
 // verifyIdentity returns an error, which never wraps ErrNotFound or ErrConflict, unless the store is the expected one.
@@ -125,14 +156,14 @@ func (s *SharedStore) verifyIdentity(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if actual != "" {
+	if hasValidChecksum(actual) {
 		s.expectedIdentity.CompareAndSwap(nil, &actual)
 	}
 	switch expected := s.expectedIdentity.Load(); {
 	case expected != nil && actual == *expected:
 		return nil
 	case expected != nil:
-		return fmt.Errorf("the store is absent or another one: %s has %.40q, expected %q; write that into it only to replace a lost store", s.IdentityKey, actual, *expected)
+		return fmt.Errorf("the store is absent or another one: %s has %.40q, expected %q; write that into it only to repair the object or to replace a lost store", s.IdentityKey, actual, *expected)
 	case s.hasLegacyObjects(ctx):
 		return nil
 	case s.Registry != nil:

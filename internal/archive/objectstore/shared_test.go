@@ -21,11 +21,14 @@ import (
 type testRegistry struct {
 	identity    string
 	creationErr error
+	legacyErr   error
 }
 
 func (r *testRegistry) ReadIdentity(context.Context) (string, error) { return r.identity, nil }
 
 func (r *testRegistry) CheckCreation(context.Context) error { return r.creationErr }
+
+func (r *testRegistry) CheckNoLegacyStore(context.Context) error { return r.legacyErr }
 
 func (r *testRegistry) RegisterIdentity(_ context.Context, identity string) (string, error) {
 	r.identity = identity
@@ -98,6 +101,46 @@ func TestStoreOfAnEarlierReleaseWorksAndGetsAnIdentity(t *testing.T) {
 	data, err := os.ReadFile(directory + "/identity")
 	require.NoError(t, err)
 	require.Equal(t, registry.identity+"\n", string(data))
+}
+
+func TestMountPointDoesNotReplaceAStoreOfAnEarlierRelease(t *testing.T) {
+	directory, registry := t.TempDir(), &testRegistry{legacyErr: errors.New("an earlier release may have a store")}
+	store := openShared(t, directory, registry)
+	require.ErrorIs(t, store.EstablishIdentity(t.Context()), registry.legacyErr)
+	requireUnavailable(t, store)
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+	require.Empty(t, registry.identity)
+
+	require.NoError(t, errors.Join(os.Mkdir(directory+"/old", 0o700), os.WriteFile(directory+"/old/1", nil, 0o600)))
+	require.NoError(t, store.EstablishIdentity(t.Context()))
+	require.NoError(t, store.Put(t.Context(), "a/1"))
+}
+
+func TestEmptyIdentityFileMakesADirectoryTheStore(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(directory+"/identity", nil, 0o600))
+	storetest.CheckStore(t, openShared(t, directory, &testRegistry{legacyErr: errors.New("an earlier release may have a store")}))
+}
+
+func TestDamagedIdentityIsNeverExpected(t *testing.T) {
+	directory, registry := t.TempDir(), new(testRegistry)
+	require.NoError(t, openShared(t, directory, registry).EstablishIdentity(t.Context()))
+	for index := range registry.identity {
+		damaged := []byte(registry.identity)
+		damaged[index] ^= 1
+		require.NoError(t, os.WriteFile(directory+"/identity", damaged, 0o600))
+		stores := []objectstore.Store{openShared(t, directory, nil), openShared(t, directory, new(testRegistry))}
+		for _, store := range stores {
+			requireUnavailable(t, store)
+		}
+		require.NoError(t, os.WriteFile(directory+"/identity", []byte(registry.identity), 0o600))
+		for _, store := range stores {
+			_, _, err := store.Get(t.Context(), "a/1")
+			require.ErrorIs(t, err, objectstore.ErrNotFound)
+		}
+	}
 }
 
 // restoredRegistry gets its identity during CheckCreation.

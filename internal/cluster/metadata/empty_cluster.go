@@ -69,12 +69,16 @@ func (c *Channels) WaitUntilSettled(ctx context.Context) error {
 // GetHistoryID returns the ID of the etcd cluster that answered the last probe, or "".
 func (c *Channels) GetHistoryID() string { return c.client.GetHistoryID() }
 
-// MarkPopulated records that the channels which etcd lacks do not exist.
+// MarkPopulated records that the channels and stores which a new etcd lacks do not exist.
 func (c *Channels) MarkPopulated(ctx context.Context) error {
-	return c.client.replaceEmptySuffix(ctx, "")
+	write, err := NewStoreIdentities(c.client).BuildPut(noLegacyStoreKey, noLegacyStoreValue)
+	if err != nil {
+		return err
+	}
+	return c.client.replaceEmptySuffix(ctx, "", write)
 }
 
-func (c *Client) replaceEmptySuffix(ctx context.Context, suffix string) error {
+func (c *Client) replaceEmptySuffix(ctx context.Context, suffix string, clauses ...Clause) error {
 	if c.IsPopulated() {
 		return nil
 	}
@@ -85,7 +89,7 @@ func (c *Client) replaceEmptySuffix(ctx context.Context, suffix string) error {
 	}
 	entry, err := table.Get(ctx, historyKey)
 	if err == nil && entry.Value == current.historyID+emptyHistorySuffix {
-		entry, _, err = table.CompareAndSwap(ctx, historyKey, entry.Revision, current.historyID+suffix) // A conflict has replaced it too.
+		entry, _, err = table.CompareAndSwap(ctx, historyKey, entry.Revision, current.historyID+suffix, clauses...) // A conflict has replaced it too.
 	}
 	if strings.HasSuffix(entry.Value, withdrawnHistorySuffix) {
 		return errWithdrawn

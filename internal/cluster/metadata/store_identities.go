@@ -2,13 +2,20 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
 
-// StoreIdentities has the identity of each store of recordings that the cluster has used, by the hash of its URL.
+// noLegacyStoreKey is the entry of a cluster that has never recorded in a store without an identity. No URL has this hash.
+const noLegacyStoreKey, noLegacyStoreValue = "no-legacy-store", "true"
+
+var errLegacyStore = errors.New("an earlier release may have recorded in a store that no node has registered yet")
+
+// StoreIdentities has the identity of each store of recordings that the cluster has used, by the hash of its URL. While it has no entry,
+// the cluster may have a store of an earlier release.
 type StoreIdentities struct {
 	*Table[string]
 }
@@ -41,6 +48,15 @@ func (s StoreIdentities) Restore(ctx context.Context, identities map[string]stri
 	return nil
 }
 
+// MarkNoLegacyStore records that the cluster has no store of an earlier release, unless the table has an entry.
+func (s StoreIdentities) MarkNoLegacyStore(ctx context.Context) error {
+	entries, err := s.List(ctx)
+	if err == nil && len(entries) == 0 {
+		_, _, err = s.CompareAndSwap(ctx, noLegacyStoreKey, 0, noLegacyStoreValue)
+	}
+	return err
+}
+
 // StoreRegistry is the entry of one store.
 type StoreRegistry struct {
 	table StoreIdentities
@@ -70,4 +86,13 @@ func (r StoreRegistry) RegisterIdentity(ctx context.Context, identity string) (s
 // CheckCreation fails while a restore may still bring the entry.
 func (r StoreRegistry) CheckCreation(ctx context.Context) error {
 	return NewChannels(r.table.client).CheckPopulated(ctx)
+}
+
+// CheckNoLegacyStore fails until the table has an entry, and while control nodes of the previous release refuse it.
+func (r StoreRegistry) CheckNoLegacyStore(ctx context.Context) error {
+	entries, err := r.table.List(ctx)
+	if len(entries) == 0 {
+		return errors.Join(err, errLegacyStore)
+	}
+	return nil
 }

@@ -87,6 +87,9 @@ func (c *Cluster) prepare(config Config) (err error) {
 	c.AuthorityPath = pki.GetServerFiles(c.directory.certificateDirectory()).Authority
 	if c.ArchiveURL = config.ArchiveURL; c.ArchiveURL == "" && config.NodeCounts[topology.RoleArchiver] > 0 {
 		c.ArchiveURL = objectstore.FormatDirectoryURL(c.directory.path("archive"))
+		if err := createArchiveDirectory(c.directory.path("archive")); err != nil {
+			return err
+		}
 	}
 	for _, node := range c.Nodes {
 		node.URL = "http://" + node.addresses["http"]
