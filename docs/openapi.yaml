@@ -609,7 +609,7 @@ components:
               channel: { type: string }
               channel_id: { type: string }
               period_start_date: { type: string, format: date-time }
-              incomplete: { type: boolean, description: "The store has a damaged object of the channel, whose usage this row may lack" }
+              incomplete: { type: boolean, description: "The store has or had a damaged object of the channel, whose usage this row may lack" }
               labels: { $ref: "#/components/schemas/Labels" }
               replay_viewer_seconds: { type: number, description: "The duration of the recorded media that edges have served in the period, of any broadcast" }
               broadcast_seconds: { type: number }
@@ -907,6 +907,14 @@ components:
               created_at: { type: string, format: date-time }
               settings: { $ref: "#/components/schemas/Settings" }
               revocation_id: { type: string, description: Changes whenever a viewer is revoked }
+              broadcast_labels:
+                type: array
+                description: The first labels of the last 3 broadcasts during or after which the labels changed
+                items:
+                  type: object
+                  properties:
+                    id: { type: string }
+                    labels: { type: object, additionalProperties: { type: string } }
               retention_revisions:
                 type: object
                 description: The number of changes of each of these settings, by which a restore recognizes later ones in the archive

@@ -30,14 +30,15 @@ type Channel struct {
 	Settings  metadata.RecordingSettings  `json:"settings"`
 	Revisions metadata.RetentionRevisions `json:"revisions,omitzero"`
 	// Labels are stored with each recording, and not with the channel.
-	Labels metadata.Labels `json:"-"`
+	Labels          metadata.Labels          `json:"-"`
+	BroadcastLabels metadata.BroadcastLabels `json:"-"`
 }
 
 // DescribeChannel returns etcd's copy of a channel.
 func DescribeChannel(entry metadata.Entry[metadata.Channel]) Channel {
 	return Channel{
 		ID: entry.Value.ID, Name: entry.Key, Settings: entry.Value.Settings.RecordingSettings, Revisions: entry.Value.RetentionRevisions,
-		Labels: entry.Value.Settings.Labels,
+		Labels: entry.Value.Settings.Labels, BroadcastLabels: entry.Value.BroadcastLabels,
 	}
 }
 

@@ -38,7 +38,7 @@ func (a *Archive) readDamagedRoot(ctx context.Context, id RecordingID) (*Recordi
 		return nil, fmt.Errorf("recording %v was damaged in only some reads", id)
 	}
 	// Readers cache by Revision, which rises less than once a millisecond.
-	summary := Summary{Revision: uint64(time.Now().UnixMilli())}
+	summary := Summary{Revision: uint64(time.Now().UnixMilli()), IsUsageLost: true}
 	return &Recording{ID: id, Summary: summary, archive: a, version: version, damagedRoot: append([]byte{}, data...)}, nil
 }
 
@@ -73,6 +73,17 @@ func (a *Archive) DeleteDamagedRecording(ctx context.Context, id RecordingID) er
 	if err != nil {
 		return err
 	}
-	recording.IsEnded = true
+	// The listings find a recording by the date of its registration. All that is known of its end is that it has passed.
+	for entry, err := range a.listHistory(ctx, id.ChannelID, "") {
+		if err != nil {
+			return err
+		} else if entry.id == id {
+			recording.StartDate = entry.date
+		}
+	}
+	recording.IsEnded, recording.EndDate = true, selectLater(recording.StartDate, time.Now().UTC())
 	return recording.Delete(ctx)
 }
+
+// IsSummaryLost reports that the recording is from DeleteDamagedRecording, and has no labels, sequence numbers or exact end.
+func (s *Summary) IsSummaryLost() bool { return s.IsUsageLost && s.ChannelName == "" }

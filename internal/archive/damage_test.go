@@ -18,6 +18,7 @@ func TestWriterReplacesADamagedRootWithItsOwnCopy(t *testing.T) {
 	require.NoError(t, err)
 	recording, err := destination.ReadRecording(t.Context(), testID)
 	require.NoError(t, err)
+	require.False(t, recording.IsUsageLost)
 	require.Len(t, listSegments(t, recording), 9)
 	for _, segment := range listSegments(t, recording) {
 		requireMedia(t, destination, segment, "240p")
@@ -33,6 +34,7 @@ func TestWriterWithoutACopyContinuesADamagedRecordingAfterAMarkedGap(t *testing.
 	recording, err := destination.FindLatestRecording(t.Context(), testID.ChannelID)
 	require.NoError(t, err)
 	require.Equal(t, "shop", recording.ChannelName)
+	require.True(t, recording.IsUsageLost)
 	require.Equal(t, 3, recording.MissingSegmentCount)
 	segments := listSegments(t, recording)
 	require.Len(t, segments, 9)

@@ -79,6 +79,7 @@ func (s *Summary) visitFields(f *codec.Fields) {
 	f.Bool(13, &s.IsExpired)
 	f.Bool(14, &s.IsDeleted)
 	VisitLabels(f, 50, &s.Labels)
+	f.Bool(51, &s.IsUsageLost)
 }
 
 // VisitFields defines the usage's encoding.

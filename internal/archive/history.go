@@ -60,7 +60,7 @@ func (r *Recording) register(ctx context.Context, channel Channel) error {
 func (r *Recording) findOrderDate(ctx context.Context) (time.Time, error) {
 	var previous, following *Recording
 	for other, err := range r.archive.ListRecordings(ctx, r.ID.ChannelID, nil) {
-		if errors.Is(err, ErrDamaged) {
+		if errors.Is(err, ErrDamaged) || err == nil && other.IsSummaryLost() {
 			continue
 		} else if err != nil {
 			return time.Time{}, err
@@ -98,8 +98,9 @@ func (r *Recording) precedes(other *Recording) bool {
 
 // historyEntry is a registration, whose recording may not exist, or may have been created by another one.
 type historyEntry struct {
-	key string
-	id  RecordingID
+	key  string
+	id   RecordingID
+	date time.Time
 }
 
 func (a *Archive) listHistory(ctx context.Context, channelID uint64, afterKey string) iter.Seq2[historyEntry, error] {
@@ -111,7 +112,7 @@ func (a *Archive) listHistory(ctx context.Context, channelID uint64, afterKey st
 				yield(historyEntry{}, err)
 			} else if _, err := fmt.Sscanf(entry.Key[len(prefix):], "%16x-%16x", &invertedDate, &broadcastID); err != nil {
 				continue
-			} else if !yield(historyEntry{entry.Key, RecordingID{channelID, media.TimelineID(broadcastID)}}, nil) {
+			} else if !yield(historyEntry{entry.Key, RecordingID{channelID, media.TimelineID(broadcastID)}, time.UnixMicro(math.MaxInt64 - int64(invertedDate)).UTC()}, nil) {
 				return
 			}
 		}

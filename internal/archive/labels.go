@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
 )
 
@@ -26,21 +28,62 @@ func formatLabelPrefix(selector string) string {
 	return fmt.Sprintf("%s%x/", labelPrefix, hash[:8])
 }
 
+// SelectLabels returns the first labels that the channel had during a broadcast, however late a node asks.
+func (c Channel) SelectLabels(broadcastID media.TimelineID) metadata.Labels {
+	if labels := c.BroadcastLabels.FindLabels(broadcastID); labels != nil {
+		return labels
+	}
+	return c.Labels
+}
+
 // adoptLabels gives the recording labels unless it has any, so it keeps those that its channel first had during the broadcast.
 func (r *Recording) adoptLabels(ctx context.Context, labels metadata.Labels) error {
 	if len(r.Labels) > 0 {
 		return nil
 	}
+	r.Labels = labels
+	return r.archive.indexLabels(ctx, r.ID.ChannelID, labels)
+}
+
+func (a *Archive) indexLabels(ctx context.Context, channelID uint64, labels metadata.Labels) error {
 	var group errgroup.Group
 	for key, value := range labels {
 		for _, selector := range []string{key, key + "=" + value} {
 			group.Go(func() error {
-				return r.archive.store.Put(ctx, fmt.Sprintf("%s%016x", formatLabelPrefix(selector), r.ID.ChannelID))
+				return a.store.Put(ctx, fmt.Sprintf("%s%016x", formatLabelPrefix(selector), channelID))
 			})
 		}
 	}
-	r.Labels = labels
 	return group.Wait()
+}
+
+func getLastLabelsKey(channelID uint64) string { return fmt.Sprintf("v1/last-labels/%016x", channelID) }
+
+// ReadLastLabels returns the labels of the last StoreLastLabels, or nil.
+func (a *Archive) ReadLastLabels(ctx context.Context, channelID uint64) (labels metadata.Labels, err error) {
+	data, _, err := a.store.Get(ctx, getLastLabelsKey(channelID))
+	if errors.Is(err, ErrNotFound) {
+		return nil, nil
+	} else if err == nil {
+		err = decodeObject(data, func(f *codec.Fields) { VisitLabels(f, 1, &labels) })
+	}
+	return labels, err
+}
+
+// StoreLastLabels keeps the labels of a channel that the archive has. They stand for those of a recording that has none, once etcd has
+// forgotten the channel.
+func (a *Archive) StoreLastLabels(ctx context.Context, channel Channel) error {
+	stored, err := a.ReadLastLabels(ctx, channel.ID)
+	if !errors.Is(err, ErrDamaged) && (err != nil || maps.Equal(stored, channel.Labels)) {
+		return err
+	}
+	if _, _, err := a.store.Get(ctx, getChannelKey(channel.ID)); errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	if err := a.indexLabels(ctx, channel.ID, channel.Labels); err != nil {
+		return err
+	}
+	return a.store.Put(ctx, getLastLabelsKey(channel.ID), encodeObject(func(f *codec.Fields) { VisitLabels(f, 1, &channel.Labels) }))
 }
 
 // FindLabeledChannels returns the IDs of the channels that may have a recording which matches selector.

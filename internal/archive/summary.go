@@ -42,6 +42,8 @@ type Summary struct {
 	IsThinned bool
 	// IsExpired reports that the media is gone. IsDeleted implies it, and leaves nothing but the usage.
 	IsExpired, IsDeleted bool
+	// IsUsageLost reports that the recording replaces a damaged root, whose usage HourlyUsage lacks.
+	IsUsageLost bool
 }
 
 // Usage is what a stretch of a broadcast has consumed and delivered. The viewers' time can exceed the 292 years of a time.Duration.

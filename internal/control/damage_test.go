@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func TestDamagedRootAffectsOnlyItsBroadcastAndCanBeDeleted(t *testing.T) {
 			require.Len(t, usage.Usage, 2)
 			for _, row := range usage.Usage {
 				require.InDelta(t, 600, row.ViewerSeconds, 0)
-				require.Equal(t, row.ChannelName == "shop" && len(damagedIDs) > 0, row.IsIncomplete)
+				require.Equal(t, row.ChannelName == "shop", row.IsIncomplete)
 			}
 		}
 		requireListings(damagedID)
@@ -52,6 +53,9 @@ func TestDamagedRootAffectsOnlyItsBroadcastAndCanBeDeleted(t *testing.T) {
 		setPhase(partlog.PhaseEnded)
 		require.NoError(t, f.client.DeleteBroadcast(ctx, "shop", damagedID))
 		requireListings()
+		earlier, err := f.client.ListUsage(ctx, url.Values{"channel": {"shop"}, "end_date": {monthEnd.Add(30 * time.Minute).Format(time.RFC3339)}})
+		require.NoError(t, err)
+		require.False(t, earlier.Usage[0].IsIncomplete)
 	})
 }
 

@@ -45,7 +45,13 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 		assignWithRevision(&settings.ThinnedRung, &revisions.ThinnedRung, patch.ThinnedRung)
 		assignIfSet(&settings.IsSuspended, patch.IsSuspended)
 		assignIfSet(&settings.Region, patch.Region)
-		assignIfSet(&settings.Labels, patch.Labels)
+		if patch.Labels != nil {
+			state, err := a.readState(request.Context(), entry.Key)
+			if err != nil {
+				return entry.Value, err
+			}
+			entry.Value.ReplaceLabels(*patch.Labels, state.Value.BroadcastID())
+		}
 		if err := settings.Validate(); err != nil {
 			return entry.Value, newError(http.StatusBadRequest, "%v", err)
 		}

@@ -79,7 +79,7 @@ func (a *API) listUsage(request *http.Request, _ noBody) (list admin.UsageList, 
 		if !labels.mayMatch(channelID) {
 			return []admin.ChannelUsage{}, nil
 		}
-		return a.sumUsage(ctx, channelID, query, labels.latest[channelID])
+		return a.sumUsage(ctx, channelID, query, labels)
 	}
 	if !values.Has("channel") {
 		list.Usage, list.NextAfter, err = readChannelPage(request.Context(), a.Archive, values.Get("after"), limit, sumChannel)
@@ -116,19 +116,22 @@ func (r usageRows) getRow(query usageQuery, date time.Time, labels metadata.Labe
 	return r[periodStart]
 }
 
-// sumUsage returns a row for each period in which the channel has broadcast or been replayed, in ascending order. latestLabels
-// stands for those of a recording that has none.
-func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery, latestLabels metadata.Labels) ([]admin.ChannelUsage, error) {
-	sums, channelName, isIncomplete := usageRows{}, "", false
+// sumUsage returns a row for each period in which the channel has broadcast or been replayed, in ascending order.
+func (a *API) sumUsage(ctx context.Context, channelID uint64, query usageQuery, known usageLabels) ([]admin.ChannelUsage, error) {
+	latestLabels, err := known.readLatest(ctx, a.Archive, channelID)
+	sums, channelName, isIncomplete := usageRows{}, "", errors.Is(err, archive.ErrDamaged)
+	if err != nil && !isIncomplete {
+		return nil, err
+	}
 	for recording, err := range a.Archive.ListRecordingsBetween(ctx, channelID, query.startDate, query.endDate) {
-		if errors.Is(err, archive.ErrDamaged) {
+		if errors.Is(err, archive.ErrDamaged) || err == nil && recording.IsSummaryLost() {
 			isIncomplete = true
 			continue
 		} else if err != nil {
 			return nil, err
 		}
 		if labels := selectLabels(recording, latestLabels); labels.MatchesAll(query.selectors) {
-			channelName = cmp.Or(channelName, recording.ChannelName)
+			channelName, isIncomplete = cmp.Or(channelName, recording.ChannelName), isIncomplete || recording.IsUsageLost
 			for _, hour := range recording.HourlyUsage {
 				if usage := recording.SelectUsage(hour, query.startDate, query.endDate); usage.Duration > 0 {
 					sums.getRow(query, hour.StartDate, labels).Add(usage)
@@ -175,7 +178,7 @@ func (a *API) addReplayUsage(ctx context.Context, sums usageRows, channelID uint
 		return hoursErr
 	}
 	for recording, err := range a.Archive.ListRecordingsBetween(ctx, channelID, time.Time{}, hours[0].StartDate.Add(time.Hour)) {
-		if errors.Is(err, archive.ErrDamaged) {
+		if errors.Is(err, archive.ErrDamaged) || err == nil && recording.IsSummaryLost() {
 			continue
 		} else if err != nil {
 			return err

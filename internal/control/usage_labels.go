@@ -12,7 +12,7 @@ type usageLabels struct {
 	selectors []string
 	// latest has those of each channel that exists, or that etcd remembers.
 	latest map[uint64]metadata.Labels
-	// isRecorded has the channels that have a recording which matches the first selector.
+	// isRecorded has the channels that may have a recording which matches the first selector.
 	isRecorded map[uint64]bool
 }
 
@@ -26,7 +26,9 @@ func (a *API) readUsageLabels(ctx context.Context, selectors []string) (labels u
 		deleted, err = a.Channels.ListDeleted(ctx)
 	}
 	for id, last := range deleted {
-		labels.latest[id] = last.Channel.Settings.Labels
+		if last.HasState() {
+			labels.latest[id] = last.Channel.Settings.Labels
+		}
 	}
 	for _, entry := range channels {
 		labels.latest[entry.Value.ID] = entry.Value.Settings.Labels
@@ -41,6 +43,14 @@ func (a *API) readUsageLabels(ctx context.Context, selectors []string) (labels u
 
 func (l usageLabels) mayMatch(channelID uint64) bool {
 	return l.isRecorded[channelID] || l.latest[channelID].MatchesAll(l.selectors)
+}
+
+// readLatest returns the labels that stand for those of a recording that has none.
+func (l usageLabels) readLatest(ctx context.Context, source *archive.Archive, channelID uint64) (metadata.Labels, error) {
+	if labels, isKnown := l.latest[channelID]; isKnown {
+		return labels, nil
+	}
+	return source.ReadLastLabels(ctx, channelID)
 }
 
 // selectLabels returns latest for a recording of an earlier release, or of a channel that got its labels afterwards.

@@ -17,6 +17,8 @@ import (
 	"vaselka/internal/archive/archivetest"
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/media"
+	"vaselka/internal/partlog"
 	"vaselka/internal/transport/memnet"
 )
 
@@ -48,6 +50,50 @@ func TestUsageKeepsTheLabelsOfItsBroadcast(t *testing.T) {
 				}
 			}
 			assert.InDeltaMapValues(t, expected, seconds, 1, selector)
+		}
+	})
+}
+
+func TestChangeOfLabelsKeepsThoseOfTheLatestBroadcast(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f, ctx := newArchiveFixture(t), t.Context()
+		f.createRecordedChannel(t, "shop")
+		setSeller := func(seller string, latestID media.TimelineID) archive.Channel {
+			f.writeState(t, partlog.State{Broadcast: partlog.Broadcast{Phase: partlog.PhaseLive, ID: latestID}})
+			_, err := f.client.UpdateSettings(ctx, "shop", admin.SettingsPatch{Labels: &metadata.Labels{"seller": seller}})
+			require.NoError(t, err)
+			entry, err := f.Channels.Get(ctx, "shop")
+			require.NoError(t, err)
+			return archive.DescribeChannel(entry)
+		}
+		setSeller("first", 1)
+		setSeller("second", 1)
+		setSeller("third", 1)
+		channel := setSeller("fourth", 2)
+		for id, expected := range map[media.TimelineID]string{1: "first", 2: "third", 3: "fourth"} {
+			assert.Equal(t, expected, channel.SelectLabels(id)["seller"], id)
+		}
+		for id := range media.TimelineID(10) {
+			channel = setSeller(id.String(), 3+id)
+		}
+		assert.Len(t, channel.BroadcastLabels, 3)
+	})
+}
+
+func TestUnlabeledRecordingOfAForgottenChannelHasItsLastLabels(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f, channel := newArchiveFixture(t), archive.Channel{ID: 7, Name: "shop"}
+		f.recordBroadcast(t, channel, 1, monthEnd, true)
+		for _, seller := range []string{"41", "42"} {
+			channel.Labels = metadata.Labels{"seller": seller}
+			require.NoError(t, f.Archive.StoreLastLabels(t.Context(), channel))
+		}
+		for selector, rowCount := range map[string]int{"seller=41": 0, "seller=42": 1} {
+			list, err := f.client.ListUsage(t.Context(), url.Values{"label": {selector}})
+			require.NoError(t, err)
+			assert.Len(t, list.Usage, rowCount, selector)
 		}
 	})
 }

@@ -16,6 +16,9 @@ A wrong checksum, or an unreadable file in a readable store, is `ErrDamaged`. An
 A deletion asks etcd whether the show runs, and writes a new root. A writer that meets the same damage in two reads replaces the root with its own last copy. Without one, it starts after a
 marked gap. The damaged bytes stay beside the media. A damaged channel is rewritten from etcd, or else expires nothing.
 
+A root that replaces a damaged one without a copy has `IsUsageLost`, which keeps the usage `incomplete`. A deleted one takes its start from the history's key, and the deletion as its end.
+The first version lacked that mark, and an independent test saw a short bill look complete after a deletion.
+
 Leaving a damaged show out silently was rejected, because a bill would be wrong. Correcting one bit from the checksum would help with no other damage.
 
 ## Cost

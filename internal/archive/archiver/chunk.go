@@ -102,7 +102,10 @@ func (c *chunk) visitFields(f *codec.Fields) {
 			f.Fail("a segment has no record")
 		}
 	})
-	archive.VisitLabels(f, 50, &c.Channel.Labels)
+	labels := c.Channel.SelectLabels(c.broadcastID)
+	if archive.VisitLabels(f, 50, &labels); f.IsDecoding() {
+		c.Channel.Labels = labels
+	}
 	if f.IsDecoding() && len(c.Segments) == 0 {
 		f.Fail("a chunk has no segment")
 	}

@@ -189,8 +189,14 @@ func (j *janitor) syncChannel(ctx context.Context, channelID uint64) (archive.Ch
 	if err != nil {
 		return merged, err
 	}
-	if !j.isApplied(current) { // This node or a control node has scheduled the recordings.
+	isNew := !j.isApplied(current)
+	if isNew { // This node or a control node has scheduled the recordings.
 		j.expectReview(archive.Review{DueSeconds: time.Now().Unix() + 1})
+	}
+	if isNew || len(current.Labels) > 0 { // The channel's first recording can follow its last change.
+		if err := j.Archive.StoreLastLabels(ctx, current); err != nil {
+			return merged, err
+		}
 	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()

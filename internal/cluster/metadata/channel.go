@@ -40,6 +40,8 @@ type Channel struct {
 	RevocationID uint64 `json:"revocation_id,string,omitempty"`
 	// RetentionRevisions orders Settings against the archive's copy of them.
 	RetentionRevisions RetentionRevisions `json:"retention_revisions,omitzero"`
+	// BroadcastLabels has the labels of recent broadcasts that Settings no longer has.
+	BroadcastLabels BroadcastLabels `json:"broadcast_labels,omitempty"`
 }
 
 // StreamKey is the stored form of a secret that authorizes an encoder.

@@ -13,6 +13,8 @@ import (
 const (
 	maxLabelCount     = 32
 	maxLabelValueSize = 256
+	// maxLabeledBroadcastCount bounds a channel's size. A spool file has its own copy of the labels within seconds.
+	maxLabeledBroadcastCount = 3
 )
 
 var labelKeyPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_./-]{0,62}$`)
@@ -52,4 +54,32 @@ func (l Labels) MatchesAll(selectors []string) bool {
 		value, hasKey := l[key]
 		return !hasKey || hasValue && value != expected
 	})
+}
+
+// LabeledBroadcast has the first labels that a channel had during a broadcast.
+type LabeledBroadcast struct {
+	ID     media.TimelineID `json:"id,string"`
+	Labels Labels           `json:"labels"`
+}
+
+// BroadcastLabels has the last broadcasts during or after which a channel's labels were replaced, from the oldest.
+type BroadcastLabels []LabeledBroadcast
+
+// FindLabels returns nil unless the broadcast is listed.
+func (b BroadcastLabels) FindLabels(id media.TimelineID) Labels {
+	for _, broadcast := range b {
+		if broadcast.ID == id {
+			return broadcast.Labels
+		}
+	}
+	return nil
+}
+
+// ReplaceLabels keeps the present labels for the channel's latest broadcast, unless it has earlier ones or latestID is 0.
+func (c *Channel) ReplaceLabels(labels Labels, latestID media.TimelineID) {
+	if previous := c.Settings.Labels; latestID != 0 && len(previous) > 0 && !maps.Equal(previous, labels) && c.BroadcastLabels.FindLabels(latestID) == nil {
+		kept := c.BroadcastLabels[max(len(c.BroadcastLabels)+1-maxLabeledBroadcastCount, 0):]
+		c.BroadcastLabels = append(slices.Clip(kept), LabeledBroadcast{latestID, previous})
+	}
+	c.Settings.Labels = labels
 }

@@ -1,0 +1,46 @@
+package archiver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/cluster/metadata"
+)
+
+func TestRecordingHasTheLabelsOfItsStartWhoeverUploadsFirst(t *testing.T) {
+	for _, hasLateArchivers := range []bool{false, true} {
+		runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
+			first := metadata.Labels{"seller": "first"}
+			c.update(func() { c.channel.Labels = first })
+			origin.start(1 << 30)
+			c.startNodes(c.nodes...)
+			if c.broadcastFor(time.Second); hasLateArchivers {
+				c.killArchivers()
+			}
+			c.update(func() {
+				c.channel.Labels, c.channel.BroadcastLabels = metadata.Labels{"seller": "second"}, metadata.BroadcastLabels{{ID: testID.BroadcastID, Labels: first}}
+			})
+			if c.broadcastFor(30 * time.Second); hasLateArchivers {
+				c.startNodes(c.nodes...)
+			}
+			c.broadcastFor(20 * time.Second)
+			require.Equal(t, first, c.readRecording().Labels)
+		})
+	}
+}
+
+func TestArchiveKeepsTheLastLabelsOfARecordedChannel(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.recordShortBroadcast()
+		for _, labels := range []metadata.Labels{{"seller": "first"}, {"seller": "second"}, nil} {
+			c.update(func() { c.channel.Labels = labels })
+			time.Sleep(2 * janitorInterval)
+			stored, err := archive.New(c.store).ReadLastLabels(t.Context(), testID.ChannelID)
+			require.NoError(t, err)
+			require.Equal(t, labels, stored)
+		}
+	})
+}
