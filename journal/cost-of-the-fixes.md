@@ -29,3 +29,19 @@ In the two undisturbed pairs, the edge needs 5 and 12% more CPU time. Which chan
 Only the whole run's CPU time is outside the earlier range, with a median that is 7% higher. No failover exceeded 400 ms, as some did on four cores.
 
 Not measured: copying the windows of an origin at its capacity, the extra copy of each frame at ingest, and the longer record headers.
+
+## The fixes after the fifth release
+
+e70ce452 and 842e00b2 ran alternately, three times each, on an idle machine of 32 cores: `vaselka bench` for 40 s with 20 recorded channels, 3,000 viewers on HTTP/2 over TLS, and no fault.
+
+| | e70ce452 | 842e00b2 |
+|---|---|---|
+| Deal reach | 98.81 to 98.83% | 98.77 to 98.82% |
+| Delivery p99 | 15 to 25 ms | 12 to 27 ms |
+| Cores of edges | 2.37 to 2.45 | 2.32 to 2.45 |
+| Cores of origins | 0.55 to 0.58 | 0.52 to 0.57 |
+| Cores of archivers | 0.15 to 0.27 | 0.15 to 0.17 |
+| Cores of control nodes | 0.14 to 0.15 | 0.17 to 0.18 |
+| Takeovers | 0 | 1 in one run, whose commit p99 was 50 ms; not traced |
+
+Only the control nodes differ beyond the spread. The viewers had no tokens, and there were no bids, captions or replays, whose costs are in their bugs' entries.
