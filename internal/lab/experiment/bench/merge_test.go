@@ -108,7 +108,12 @@ func TestMergeMarksRunsThatDoNotDescribeTheScenario(t *testing.T) {
 	interrupted.ElapsedSeconds = 4
 	failed := newResult(0, 1, 0)
 	failed.Failures = []string{"an encoder was refused"}
+	lateInAWindow, withoutDescriptors := newResult(0, 1, 0), newResult(0, 1, 0)
+	lateInAWindow.Load.LateLoops = []loadgen.LateLoop{{Kind: "timer", StartSecond: 3, P99: 64 * time.Millisecond, Limit: loadgen.TimerDelayLimit}}
+	withoutDescriptors.Load.Traffic.DescriptorShortageCount = 7
 	for reason, result := range map[string]*ShardResult{
+		"p99 timer delay of 64ms from 3 to 8 s":   lateInAWindow,
+		"lacked a file descriptor 7 times":        withoutDescriptors,
 		"viewer shards [0 2] of 3 have no result": newResult(1, 3, 0),
 		"p99 timer delay is 21 ms":                newResult(0, 1, 21*time.Millisecond),
 		"interrupted after 4 s":                   interrupted,
@@ -251,12 +256,11 @@ func TestLateAnswersThatWereReadBeforeAPauseAreNotExcluded(t *testing.T) {
 	require.Equal(t, []int{7, 2}, []int{merged.LateAnswerCount, merged.PausedLateAnswerCount})
 }
 
-func TestRunIsValidWithFewViewersOnLateShards(t *testing.T) {
-	for lateSessionCount, isValid := range map[int]bool{5: true, 6: false} {
-		timely, late := newResult(0, 2, 0), newResult(1, 2, time.Second)
-		timely.Load.SessionStarts, late.Load.SessionStarts = []int{100 - lateSessionCount}, []int{lateSessionCount}
-		merged, err := mergeResults(t, timely, late)
-		require.NoError(t, err)
-		require.Equal(t, isValid, merged.IsValid)
-	}
+func TestRunIsInvalidWithFewViewersOnALateShard(t *testing.T) {
+	timely, late := newResult(0, 2, 0), newResult(1, 2, time.Second)
+	timely.Load.SessionStarts, late.Load.SessionStarts = []int{99}, []int{1}
+	merged, err := mergeResults(t, timely, late)
+	require.NoError(t, err)
+	require.False(t, merged.IsValid)
+	require.InDelta(t, 0.01, merged.LateViewerShare, 1e-9)
 }

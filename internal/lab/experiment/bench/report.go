@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -14,13 +15,6 @@ import (
 	"vaselka/internal/lab/load/loadgen"
 	"vaselka/internal/lab/network/shaper/tun"
 	"vaselka/player"
-)
-
-const (
-	// timerDelayLimit is the p99 delay of the load generator's timers above which it distorts what it measures.
-	timerDelayLimit = 20 * time.Millisecond
-	// maxLateViewerShare is the share of a valid run's viewers that may be on shards above that limit.
-	maxLateViewerShare = 0.05
 )
 
 // Report is the outcome of a run. Its ViolationCount adds invalid bodies, late answers and the checker's findings to
@@ -80,7 +74,9 @@ type RoleUsage struct {
 	usage.Usage
 }
 
-func (d Delay) exceedsTimerLimit() bool { return d.P99 > float64(timerDelayLimit.Milliseconds()) }
+func (d Delay) exceedsTimerLimit() bool {
+	return d.P99 > float64(loadgen.TimerDelayLimit.Milliseconds())
+}
 
 // buildReport combines the results of one run.
 func buildReport(results []*ShardResult) *Report {
@@ -116,9 +112,18 @@ func buildReport(results []*ShardResult) *Report {
 		built.EdgeIngressRatio = built.Roles[string(topology.RoleEdge)].ReceivedBytes / float64(load.Traffic.BodyBytes)
 	}
 	built.LateViewerShare = float64(lateSessionCount) / float64(max(1, load.CountSessions()))
-	if built.LateViewerShare > maxLateViewerShare {
+	if built.LateShardCount > 0 {
 		built.invalidate(fmt.Sprintf("for %.0f%% of the viewers, the load generator's p99 timer delay is %.0f ms, above %v",
-			100*built.LateViewerShare, summarizeDelays(lateDelays).P99, timerDelayLimit))
+			100*built.LateViewerShare, summarizeDelays(lateDelays).P99, loadgen.TimerDelayLimit))
+	}
+	if len(load.LateLoops) > 0 {
+		worst := slices.MaxFunc(load.LateLoops, func(a, b loadgen.LateLoop) int {
+			return cmp.Or(cmp.Compare(a.P99, b.P99), cmp.Compare(b.StartSecond, a.StartSecond))
+		})
+		built.invalidate(fmt.Sprintf("%d loops of the load generator were late; the worst had %v", len(load.LateLoops), worst))
+	}
+	if count := load.Traffic.DescriptorShortageCount; count > 0 {
+		built.invalidate(fmt.Sprintf("the load generator lacked a file descriptor %d times", count))
 	}
 	if built.Packets = load.Packets; 100*load.Packets.LatePacketCount > load.Packets.PacketCount || load.Packets.OverrunCount > 0 {
 		built.invalidate(fmt.Sprintf("of %d packets, the packet-level shaper handled %d over %v late and missed %d",

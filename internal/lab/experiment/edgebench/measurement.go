@@ -77,9 +77,13 @@ func (m *measurement) addError(err error) {
 	m.firstError = cmp.Or(m.firstError, err)
 }
 
+// merge keeps the timer delays of the worst loop, which punctual loops would otherwise hide.
 func (m *measurement) merge(other *measurement) {
 	m.deliveryDelay.Merge(other.deliveryDelay)
-	m.timerDelay.Merge(other.timerDelay)
+	if other.timerDelay.ValueAtQuantile(99) > m.timerDelay.ValueAtQuantile(99) {
+		m.timerDelay.Reset()
+		m.timerDelay.Merge(other.timerDelay)
+	}
 	m.addBlockingTime(other.maxBlockingTime)
 	m.addJoinTime(other.maxJoinTime)
 	m.maxRefusalTime = max(m.maxRefusalTime, other.maxRefusalTime)

@@ -80,6 +80,9 @@ func (m *machine) location() string {
 }
 
 func (o *Options) validate(description *scenario.Scenario) error {
+	if len(o.ControlHosts) == 0 || slices.Contains(o.ControlHosts, "") {
+		return fmt.Errorf("--control-hosts is %q, expected one or more addresses", o.ControlHosts)
+	}
 	if o.ViewerProcessCount < 0 || o.WorkerCount < 0 {
 		return fmt.Errorf("--viewer-processes is %d and --workers is %d, expected no negative number", o.ViewerProcessCount, o.WorkerCount)
 	}

@@ -135,6 +135,9 @@ func mergeResults(workers []*worker) *Result {
 	total := NewResult()
 	for _, w := range workers {
 		w.result.Traffic = w.network.traffic
+		if late, isLate := w.findLateness(); isLate {
+			w.result.LateLoops = []LateLoop{late}
+		}
 		if w.runsProbes {
 			w.result.Viewers, w.result.SessionStarts = NewResult().Viewers, nil
 		}

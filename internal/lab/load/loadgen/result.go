@@ -16,8 +16,10 @@ type Result struct {
 	Packets tun.Statistics `json:"packets,omitzero"`
 	// SessionStarts counts the joins and swipes by the second in which they really started.
 	SessionStarts []int `json:"session_starts"`
-	// TimerDelays has one value for each time that a viewer was due to run.
+	// TimerDelays has one value for each time that a viewer was due to run: the time until it had run.
 	TimerDelays DelaySeries `json:"timer_delays"`
+	// LateLoops has an entry for each loop that was late in any window.
+	LateLoops []LateLoop `json:"late_loops,omitempty"`
 	// DeliveryDelays has one value per part at an unshaped viewer. SocketDelays has one per part that any viewer had
 	// requested in advance, measured before the stream-level shaper. It includes the wait for a busy worker.
 	DeliveryDelays DelaySeries `json:"delivery_delays"`
@@ -85,6 +87,7 @@ func (r *Result) Merge(other *Result) {
 	for second, count := range other.SessionStarts {
 		r.addSessionStarts(second, count)
 	}
+	r.LateLoops = append(r.LateLoops, other.LateLoops...)
 	r.TimerDelays.merge(other.TimerDelays)
 	r.DeliveryDelays.merge(other.DeliveryDelays)
 	r.SocketDelays.merge(other.SocketDelays)

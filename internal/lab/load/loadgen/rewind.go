@@ -153,7 +153,7 @@ func (r *rewinder) run(ctx context.Context) {
 	defer r.client.CloseIdleConnections()
 	for ctx.Err() == nil {
 		if err := r.playWindow(ctx); err != nil && ctx.Err() == nil {
-			r.traffic.Failures.add(fmt.Sprintf("rewind: %.80v", err), 1)
+			r.traffic.addError(fmt.Sprintf("rewind: %.80v", err), err)
 			r.directory = ""
 			wait.Sleep(ctx, time.Duration((0.5+r.random.Float64())*float64(rewindRetryDelay)))
 		}

@@ -147,12 +147,14 @@ func (s *session) wake() {
 
 // startRead gives the model its input at the time that it arrived, however long it has waited for the loop.
 func (s *session) startRead() {
+	eventTime := s.worker.network.loop.EventTime().Sub(s.worker.config.StartTime)
+	s.worker.inputDelays.add(eventTime, s.worker.now, socketDelayResolution)
 	if !s.runsAhead {
 		s.catchUp()
 		return
 	}
 	s.worker.selectSession(s)
-	s.scheduler.RunUntil(s.worker.network.loop.EventTime().Sub(s.worker.config.StartTime))
+	s.scheduler.RunUntil(eventTime)
 }
 
 // catchUp must precede every use of the viewer.

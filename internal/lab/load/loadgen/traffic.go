@@ -1,6 +1,10 @@
 package loadgen
 
-import "strconv"
+import (
+	"errors"
+	"strconv"
+	"syscall"
+)
 
 // maxMessageCount bounds each table of messages. Further kinds are counted under otherMessage.
 const (
@@ -13,8 +17,10 @@ type Traffic struct {
 	ConnectionCount int64 `json:"connection_count"`
 	// PostponedConnectionCount counts the racing attempts that an overloaded load generator made late or never.
 	PostponedConnectionCount int64 `json:"postponed_connection_count"`
-	RequestCount             int64 `json:"request_count"`
-	PartCount                int64 `json:"part_count"`
+	// DescriptorShortageCount counts the Failures for which the load generator lacked a file descriptor.
+	DescriptorShortageCount int64 `json:"descriptor_shortage_count,omitempty"`
+	RequestCount            int64 `json:"request_count"`
+	PartCount               int64 `json:"part_count"`
 	// DiscardedPartCount counts the parts of which only the size and the first bytes were checked.
 	DiscardedPartCount int64 `json:"discarded_part_count"`
 	// BodyBytes excludes headers and framing.
@@ -49,6 +55,13 @@ func (m Messages) Count() int {
 	return total
 }
 
+func (t *Traffic) addError(message string, err error) {
+	t.Failures.add(message, 1)
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		t.DescriptorShortageCount++
+	}
+}
+
 func (t *Traffic) addStatus(status int, reason string) {
 	message := "status " + strconv.Itoa(status)
 	if reason != "" {
@@ -60,6 +73,7 @@ func (t *Traffic) addStatus(status int, reason string) {
 func (t *Traffic) merge(other *Traffic) {
 	t.ConnectionCount += other.ConnectionCount
 	t.PostponedConnectionCount += other.PostponedConnectionCount
+	t.DescriptorShortageCount += other.DescriptorShortageCount
 	t.RequestCount += other.RequestCount
 	t.PartCount += other.PartCount
 	t.DiscardedPartCount += other.DiscardedPartCount

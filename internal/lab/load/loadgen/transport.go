@@ -169,7 +169,7 @@ func (c *connection) HandleConnected() {
 func (c *connection) HandleDisconnected(err error) {
 	t := c.transport
 	t.sink.catchUp()
-	t.network.traffic.Failures.add("connection: "+err.Error(), 1)
+	t.network.traffic.addError("connection: "+err.Error(), err)
 	if c.fallbackCount > 0 && t.findConnection(c.id) >= 0 {
 		c.server = t.aliases[(slices.Index(t.aliases, c.server)+1)%len(t.aliases)]
 		c.fallbackCount--

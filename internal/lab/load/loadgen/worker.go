@@ -31,6 +31,8 @@ type worker struct {
 	// selected is the session that was used last, and has yet to be suspended.
 	selected *session
 	result   *Result
+	// inputDelays has one value per read: the time from the poll that reported its input.
+	inputDelays DelaySeries
 	// runsProbes marks the worker that has only probes.
 	runsProbes bool
 
@@ -74,8 +76,8 @@ func (w *worker) RunUntil(now time.Time) {
 		w.network.overloadEnd = now.Add(overloadDuration)
 	}
 	for dueTime := w.scheduler.NextTime(); dueTime <= w.now; dueTime = w.scheduler.NextTime() {
-		w.result.TimerDelays.add(dueTime, w.now, delayResolution)
 		w.scheduler.RunUntil(dueTime)
+		w.result.TimerDelays.add(dueTime, time.Since(w.config.StartTime), delayResolution)
 	}
 	w.scheduler.RunUntil(w.now)
 	w.selectSession(nil)
