@@ -27,7 +27,7 @@ func ChannelCapacity(memoryBudget int) int {
 
 // evictPlayedPayloads drops each payload that reaches the age of playedSegmentCount at an edge or at the root, whose
 // stores have it, or that a confirmed edge no longer needs at a relay. One that a late viewer has fetched again stays, so that
-// no client can make the node fetch it more than twice.
+// no client can make the node fetch it more than twice. Below the root, so does one of an earlier timeline, whose stores may be lost.
 func (t *tree) evictPlayedPayloads(state *channel) {
 	window, index := state.window, len(state.window)-1
 	keptTicks := int64(playedSegmentCount * window.Last().TargetDuration * media.Timescale)
@@ -42,7 +42,9 @@ func (t *tree) evictPlayedPayloads(state *channel) {
 		return
 	}
 	for state.lastPlayed = window[index].Position; index >= 0 && previous.IsBefore(window[index].Position); index-- {
-		window[index] = &media.Record{Header: window[index].Header}
+		if t.isRoot() || window[index].Timeline == window.Last().Timeline {
+			window[index] = &media.Record{Header: window[index].Header}
+		}
 	}
 }
 
