@@ -170,7 +170,7 @@ paths:
       responses:
         "200":
           description: The revoked viewers
-          content: { application/json: { schema: { type: object, properties: { revoked_viewers: { type: array, items: { $ref: "#/components/schemas/RevokedViewer" } } } } } }
+          content: { application/json: { schema: { type: object, properties: { revoked_viewers: { type: array, items: { $ref: "#/components/schemas/RevokedViewer" } }, stale: { $ref: "#/components/schemas/Stale" } } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/viewers/{id}:
     parameters:
@@ -199,7 +199,7 @@ paths:
       responses:
         "200":
           description: The outputs, oldest first
-          content: { application/json: { schema: { type: object, properties: { outputs: { type: array, items: { $ref: "#/components/schemas/Output" } } } } } }
+          content: { application/json: { schema: { type: object, properties: { outputs: { type: array, items: { $ref: "#/components/schemas/Output" } }, stale: { $ref: "#/components/schemas/Stale" } } } } }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: createOutput
@@ -358,7 +358,7 @@ paths:
       responses:
         "200":
           description: The newest revocation of each role and name
-          content: { application/json: { schema: { type: object, properties: { revoked_certificates: { type: array, items: { $ref: "#/components/schemas/RevokedCertificate" } } } } } }
+          content: { application/json: { schema: { type: object, properties: { revoked_certificates: { type: array, items: { $ref: "#/components/schemas/RevokedCertificate" } }, stale: { $ref: "#/components/schemas/Stale" } } } } }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: revokeCertificate
@@ -391,6 +391,7 @@ paths:
                 type: object
                 properties:
                   regions: { type: array, items: { $ref: "#/components/schemas/Region" } }
+                  stale: { $ref: "#/components/schemas/Stale" }
         default: { $ref: "#/components/responses/Error" }
   /v1/regions/{name}:
     parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
@@ -442,7 +443,7 @@ paths:
       responses:
         "200":
           description: The tokens, without their secrets
-          content: { application/json: { schema: { type: object, properties: { tokens: { type: array, items: { $ref: "#/components/schemas/AdminToken" } } } } } }
+          content: { application/json: { schema: { type: object, properties: { tokens: { type: array, items: { $ref: "#/components/schemas/AdminToken" } }, stale: { $ref: "#/components/schemas/Stale" } } } } }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: createAdminToken
@@ -496,12 +497,13 @@ components:
         error: { type: string }
         pending: { type: boolean, description: Set with status 202 }
         starting: { type: boolean, description: Set with status 503 by a control node that is starting and has not processed the request }
+    Stale: { type: boolean, description: "Present if this control node does not reach etcd, so that the response may be old and the health wrong" }
     ChannelList:
       type: object
       properties:
         channels: { type: array, items: { $ref: "#/components/schemas/Channel" } }
         next_after: { type: string, description: Absent on the last page }
-        stale: { type: boolean, description: "Present if this control node does not reach etcd, so that the list may be old and the health wrong" }
+        stale: { $ref: "#/components/schemas/Stale" }
     Channel:
       type: object
       properties:
@@ -534,6 +536,7 @@ components:
             reason: { type: string }
         tree: { type: array, items: { $ref: "#/components/schemas/TreeNode" } }
         pending: { type: boolean, description: "The channel has been made private, but some node may still serve it without a token" }
+        stale: { $ref: "#/components/schemas/Stale" }
     Settings:
       type: object
       description: An empty, false or zero value is the default.
@@ -593,6 +596,7 @@ components:
         broadcasts: { type: array, items: { $ref: "#/components/schemas/Broadcast" } }
         damaged_ids: { type: array, items: { type: string }, description: "The broadcasts that this page lacks, or whose cues it lacks, because of a damaged object in the store" }
         next_after: { type: string, description: Absent on the last page }
+        stale: { $ref: "#/components/schemas/Stale" }
     BroadcastPatch:
       type: object
       required: [held]
@@ -618,6 +622,7 @@ components:
               transcoded_seconds: { type: number }
               deal_reach: { type: [number, "null"], description: "Estimated from the players' reports, and null without any" }
         next_after: { type: string, description: Absent on the last page }
+        stale: { $ref: "#/components/schemas/Stale" }
     ArchivedChannelList:
       type: object
       properties:
@@ -638,6 +643,7 @@ components:
                   thinning_seconds: { type: integer }
                   thinned_rung: { type: string }
         next_after: { type: string, description: Absent on the last page }
+        stale: { $ref: "#/components/schemas/Stale" }
     Rung:
       type: object
       properties:
@@ -868,6 +874,7 @@ components:
               name: { type: string, description: "`edges`, or the name in a router's --cdn" }
               weight: { type: integer }
               router_count: { type: integer, description: The running routers that offer the pathway }
+        stale: { $ref: "#/components/schemas/Stale" }
     Output:
       type: object
       properties:
@@ -882,6 +889,7 @@ components:
         connection_count: { type: integer, description: Since the relay took the output }
         sent_bytes: { type: integer, description: Since the relay took the output }
         pending: { type: boolean }
+        stale: { $ref: "#/components/schemas/Stale" }
     RevokedCertificate:
       type: object
       properties:

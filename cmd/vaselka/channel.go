@@ -85,8 +85,12 @@ func printChannels(output io.Writer, list admin.ChannelList) {
 	if list.NextAfter != "" {
 		fmt.Fprintf(output, "More follow: add --after %s\n", list.NextAfter)
 	}
-	if list.IsStale {
-		fmt.Fprintln(output, "\nThis control node does not reach etcd, so the list may be old and the health wrong.")
+	printStaleness(output, list.Staleness)
+}
+
+func printStaleness(output io.Writer, staleness admin.Staleness) {
+	if staleness.IsStale {
+		fmt.Fprintln(output, "\nThis control node does not reach etcd, so this may be old and the health wrong.")
 	}
 }
 
@@ -116,6 +120,7 @@ func printChannel(output io.Writer, channel admin.Channel) {
 	for _, node := range channel.Tree {
 		fmt.Fprintf(output, "%s\t%s\t%d\t%d\n", node.Name, cmp.Or(node.Parent, "-"), node.ChildCount, node.ViewerCount)
 	}
+	printStaleness(output, channel.Staleness)
 }
 
 func formatHealth(health admin.Health) string {

@@ -100,6 +100,9 @@ func newRoute[Request, Response any](pattern string, scope admin.Scope, statusCo
 			if err != nil {
 				return nil, err
 			}
+			if request.Method == http.MethodGet {
+				return runQuery(request, func(request *http.Request) (Response, error) { return handle(request, body) })
+			}
 			return handle(request, body)
 		},
 	}

@@ -69,7 +69,7 @@ func (a *API) listArchivedChannels(request *http.Request, _ noBody) (list admin.
 	if err != nil {
 		return list, err
 	}
-	if err := waitUntilConfirmed(request.Context(), a.Channels.Table); err != nil {
+	if err := a.refreshChannelCache(request.Context()); err != nil {
 		return list, err
 	}
 	names := a.listChannelNamesByID()

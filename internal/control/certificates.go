@@ -11,8 +11,8 @@ import (
 )
 
 func (a *API) listRevokedCertificates(request *http.Request, _ noBody) (admin.RevokedCertificateList, error) {
-	revocations, err := a.readRevocations(request.Context())
-	return admin.RevokedCertificateList{Revocations: append([]pki.Revocation{}, revocations...)}, err
+	revocations, err := listLastKnown(request.Context(), a.EtcdMember, metadata.NewRevokedCertificates(a.Channels.GetClient()).Table)
+	return admin.RevokedCertificateList{Revocations: revocations}, err
 }
 
 func (a *API) readRevocations(ctx context.Context) (revocations []pki.Revocation, err error) {

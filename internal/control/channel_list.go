@@ -18,14 +18,14 @@ func (a *API) listChannels(request *http.Request, _ noBody) (admin.ChannelList, 
 	if err != nil {
 		return admin.ChannelList{}, err
 	}
-	if err := waitUntilConfirmed(request.Context(), a.Channels.Table); err != nil && a.Channels.ConfirmationTime().IsZero() {
+	if err := a.refreshChannelCache(request.Context()); err != nil {
 		return admin.ChannelList{}, err
 	}
 	entries := slices.DeleteFunc(a.Channels.ListCached(), func(entry channelEntry) bool {
 		return entry.Key <= query.After || query.IsLive != nil && *query.IsLive != a.state(entry).IsLive() ||
 			query.IsSuspended != nil && *query.IsSuspended != entry.Value.Settings.IsSuspended || !entry.Value.Settings.Labels.MatchesAll(query.Labels)
 	})
-	list := admin.ChannelList{Channels: []admin.Channel{}, IsStale: !a.Channels.IsCurrent()}
+	list := admin.ChannelList{Channels: []admin.Channel{}}
 	if len(entries) > query.Limit {
 		entries, list.NextAfter = entries[:query.Limit], entries[query.Limit-1].Key
 	}
@@ -36,11 +36,23 @@ func (a *API) listChannels(request *http.Request, _ noBody) (admin.ChannelList, 
 	return list, nil
 }
 
+// refreshChannelCache fails only if etcd has never confirmed the cache.
+func (a *API) refreshChannelCache(ctx context.Context) error {
+	if err := waitUntilConfirmed(ctx, a.Channels.Table); a.Channels.ConfirmationTime().IsZero() {
+		return err
+	}
+	return nil
+}
+
 // waitUntilConfirmed waits up to readTimeout for the cache to hold every earlier write, through any control node.
 func waitUntilConfirmed[T any](ctx context.Context, table *metadata.Table[T]) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	return table.WaitUntilConfirmed(ctx)
+	err := table.WaitUntilConfirmed(ctx)
+	if err != nil {
+		recordStaleRead(ctx)
+	}
+	return err
 }
 
 func parseChannelQuery(values url.Values) (query admin.ChannelQuery, err error) {

@@ -43,6 +43,7 @@ func (a *API) findChannel(request *http.Request) (channelEntry, error) {
 		if entry = a.Channels.Cached(name); !entry.Exists() {
 			return entry, err
 		}
+		recordStaleRead(ctx)
 	}
 	if !entry.Exists() {
 		return entry, newUnknownChannelError(name)

@@ -23,6 +23,7 @@ type EtcdMember interface {
 	ConfirmChanges(context.Context) error
 	RemoveNode(ctx context.Context, name string) (isFound bool, err error)
 	RemoveOnlyPeer(ctx context.Context, name string) (isRemoved bool)
+	GetLocalStore() metadata.LocalStore
 }
 
 func (r route) changesEtcd() bool {

@@ -1,12 +1,18 @@
 package control
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/metadatatest"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/transport/memnet"
 )
@@ -31,4 +37,42 @@ func TestNodeWithoutEtcdAnswersReadsButExportsNoTotals(t *testing.T) {
 		require.NoError(t, err)
 		assert.Len(t, tokens.Tokens, 1)
 	})
+}
+
+// localMember is an EtcdMember that has only a store.
+type localMember struct {
+	EtcdMember
+	store metadata.LocalStore
+}
+
+func (m localMember) GetLocalStore() metadata.LocalStore { return m.store }
+
+func TestEachReadWithoutEtcdIsMarkedAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, path := range []string{"channels", "channels/shop", "channels/shop/viewers", "channels/shop/outputs", "admin-tokens", "regions", "pathways", "revoked-certificates"} {
+		memnet.RunTest(t, func(t *testing.T) {
+			f, replica := newFixture(t), metadatatest.StartEtcdInMemory(t)
+			for _, channels := range []*metadata.Channels{f.Channels, metadata.NewChannels(replica.NewClient(t))} {
+				_, err := channels.Create(t.Context(), "shop", metadata.Channel{ID: 7})
+				require.NoError(t, err)
+				require.NoError(t, channels.RevokeViewers(t.Context(), "shop", 7, []string{"ann"}, time.Time{}))
+			}
+			f.EtcdMember = localMember{store: replica.Server.Server}
+			read := func(path string, expectedStatus int) string {
+				request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/"+path, nil), httptest.NewRecorder()
+				request.Header.Set("Authorization", "Bearer "+testToken)
+				f.ServeHTTP(response, request)
+				require.Equal(t, expectedStatus, response.Code, "%s: %s", path, response.Body)
+				return response.Body.String()
+			}
+			read("channels/shop/outputs/absent", http.StatusNotFound)
+			current := read(path, http.StatusOK)
+			require.NotContains(t, current, `"stale"`, path)
+			require.NoError(t, f.Channels.WaitUntilConfirmed(t.Context()))
+
+			f.etcd.Server.Server.HardStop()
+			require.Equal(t, strings.TrimSuffix(current, "}\n")+`,"stale":true}`+"\n", read(path, http.StatusOK), path)
+			read("channels/shop/outputs/absent", http.StatusServiceUnavailable)
+		})
+	}
 }

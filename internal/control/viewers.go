@@ -94,7 +94,7 @@ func (a *API) readmitViewer(request *http.Request) error {
 func (a *API) listRevokedViewers(request *http.Request, _ noBody) (list admin.RevokedViewerList, err error) {
 	channel, err := a.findChannel(request)
 	if err == nil {
-		list.Viewers, err = a.Channels.ListRevokedViewers(request.Context(), channel.Value.ID)
+		list.Viewers, err = listLastKnown(request.Context(), a.EtcdMember, a.Channels.SelectRevokedViewers(channel.Value.ID))
 	}
 	return list, err
 }

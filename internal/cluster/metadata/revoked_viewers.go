@@ -52,8 +52,8 @@ func (c Catalog) IsViewerRevoked(name string, channelID uint64, viewerID string)
 	return c.Cached(revokedViewersPrefix + formatViewerKey(channelID, viewerID)).Exists()
 }
 
-// selectRevokedViewers returns the table of a channel's revocations, or of all if channelID is 0. It has no cache.
-func (c *Channels) selectRevokedViewers(channelID uint64) *Table[RevokedViewer] {
+// SelectRevokedViewers returns the table of a channel's revocations, or of all if channelID is 0. It has no cache.
+func (c *Channels) SelectRevokedViewers(channelID uint64) *Table[RevokedViewer] {
 	name := "catalog/" + revokedViewersPrefix
 	if channelID != 0 {
 		name += formatViewerKey(channelID, "")
@@ -64,10 +64,10 @@ func (c *Channels) selectRevokedViewers(channelID uint64) *Table[RevokedViewer] 
 // RevokeViewers records or extends the revocations of up to RevocationBatchSize viewers, all or none. The error wraps
 // ErrUnknownChannel unless the named channel has channelID.
 func (c *Channels) RevokeViewers(ctx context.Context, name string, channelID uint64, viewerIDs []string, expiresAt time.Time) error {
-	viewers := c.selectRevokedViewers(channelID)
+	viewers := c.SelectRevokedViewers(channelID)
 	viewerIDs = slices.Compact(slices.Sorted(slices.Values(viewerIDs))) // A transaction cannot write a key twice.
 	err := errors.Join(viewers.checkRoom(ctx, "channel", len(viewerIDs), maxChannelRevocationCount),
-		c.selectRevokedViewers(0).checkRoom(ctx, "cluster", len(viewerIDs), maxClusterRevocationCount))
+		c.SelectRevokedViewers(0).checkRoom(ctx, "cluster", len(viewerIDs), maxClusterRevocationCount))
 	if errors.Is(err, ErrTooManyRevocations) && len(viewerIDs) == 1 {
 		if existing, readErr := viewers.Get(ctx, viewerIDs[0]); existing.Exists() || readErr != nil {
 			err = readErr
@@ -106,13 +106,13 @@ func (t *Table[T]) checkRoom(ctx context.Context, scopeName string, addedCount, 
 
 // IsViewerRevoked reads one revocation from etcd.
 func (c *Channels) IsViewerRevoked(ctx context.Context, channelID uint64, viewerID string) (bool, error) {
-	entry, err := c.selectRevokedViewers(channelID).Get(ctx, viewerID)
+	entry, err := c.SelectRevokedViewers(channelID).Get(ctx, viewerID)
 	return entry.Exists(), err
 }
 
 // ReadmitViewer removes the revocation that a viewer has at the start of the call, if any.
 func (c *Channels) ReadmitViewer(ctx context.Context, channelID uint64, viewerID string) error {
-	viewers := c.selectRevokedViewers(channelID)
+	viewers := c.SelectRevokedViewers(channelID)
 	entry, err := viewers.Get(ctx, viewerID)
 	if err == nil && entry.Exists() {
 		_, err = viewers.CompareAndDelete(ctx, viewerID, entry.Revision)
@@ -122,7 +122,7 @@ func (c *Channels) ReadmitViewer(ctx context.Context, channelID uint64, viewerID
 
 // ListRevokedViewers returns a channel's revocations in the order of their viewers' IDs, or those of all channels if channelID is 0.
 func (c *Channels) ListRevokedViewers(ctx context.Context, channelID uint64) ([]RevokedViewer, error) {
-	entries, err := c.selectRevokedViewers(channelID).List(ctx)
+	entries, err := c.SelectRevokedViewers(channelID).List(ctx)
 	viewers := make([]RevokedViewer, len(entries))
 	for index, entry := range entries {
 		viewers[index] = entry.Value
@@ -132,7 +132,7 @@ func (c *Channels) ListRevokedViewers(ctx context.Context, channelID uint64) ([]
 
 // RestoreRevokedViewers writes the revocations of channels that Restore is about to create. It shortens none.
 func (c *Channels) RestoreRevokedViewers(ctx context.Context, viewers []RevokedViewer) error {
-	table := c.selectRevokedViewers(0)
+	table := c.SelectRevokedViewers(0)
 	entries, err := table.List(ctx)
 	if err != nil {
 		return err
@@ -164,7 +164,7 @@ func (c *Channels) RestoreRevokedViewers(ctx context.Context, viewers []RevokedV
 
 // DeleteExpiredRevocations spares a revocation that is extended during the call.
 func (c *Channels) DeleteExpiredRevocations(ctx context.Context, now time.Time) error {
-	table := c.selectRevokedViewers(0)
+	table := c.SelectRevokedViewers(0)
 	entries, err := table.List(ctx)
 	for index := 0; err == nil && index < len(entries); index++ {
 		if entry := entries[index]; entry.Value.ExpiresAt.Before(now) {

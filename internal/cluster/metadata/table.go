@@ -108,13 +108,29 @@ func (t *Table[T]) ListAtRevision(ctx context.Context, revision int64) (entries 
 	if err != nil {
 		return nil, 0, err
 	}
+	entries, err = t.decodeEntries(response)
+	return entries, response.Header.Revision, err
+}
+
+// ListLocal is List from what store has applied. It needs no quorum.
+func (t *Table[T]) ListLocal(ctx context.Context, store LocalStore) ([]Entry[T], error) {
+	request := t.buildListRequest()
+	request.Serializable = true
+	response, err := store.Range(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return t.decodeEntries(response)
+}
+
+func (t *Table[T]) decodeEntries(response *etcdserverpb.RangeResponse) (entries []Entry[T], err error) {
 	entries = make([]Entry[T], len(response.Kvs))
 	for index, pair := range response.Kvs {
 		if entries[index], err = t.decodeEntry(pair); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 	}
-	return entries, response.Header.Revision, nil
+	return entries, nil
 }
 
 // Clause is a change of one key, or a condition on it, in the transaction of another.

@@ -47,6 +47,7 @@ type ScopedToken struct {
 // ScopedTokenList is the response of GET /v1/admin-tokens.
 type ScopedTokenList struct {
 	Tokens []ScopedToken `json:"tokens"`
+	Staleness
 }
 
 // StoredToken is a ScopedToken in etcd and in a backup. A revoked one is stored without SHA256, so that a restore

@@ -42,6 +42,7 @@ type Channel struct {
 	Tree []TreeNode `json:"tree,omitempty"`
 	// IsPending reports that the channel has been made private or suspended, but that some node may not follow that yet.
 	IsPending bool `json:"pending,omitempty"`
+	Staleness
 }
 
 // BroadcastState describes a channel's newest broadcast.
@@ -102,8 +103,7 @@ type ChannelList struct {
 	Channels []Channel `json:"channels"`
 	// NextAfter is the After of the next page. It is empty on the last one.
 	NextAfter string `json:"next_after,omitempty"`
-	// IsStale reports that the control node does not reach etcd, and may not reach the nodes that it blames.
-	IsStale bool `json:"stale,omitempty"`
+	Staleness
 }
 
 // ChannelQuery selects a page of channels. The zero value selects all.

@@ -18,6 +18,7 @@ type CertificateRevocation struct {
 // RevokedCertificateList is the response of GET /v1/revoked-certificates.
 type RevokedCertificateList struct {
 	Revocations []pki.Revocation `json:"revoked_certificates"`
+	Staleness
 }
 
 // RevokeCertificate makes all nodes refuse a certificate, and the earlier ones of its role and name.

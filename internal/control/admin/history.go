@@ -44,6 +44,7 @@ type BroadcastList struct {
 	DamagedIDs []string `json:"damaged_ids,omitempty"`
 	// NextAfter is the parameter after of the next page. It is empty on the last one.
 	NextAfter string `json:"next_after,omitempty"`
+	Staleness
 }
 
 // BroadcastPatch is the body of PATCH /v1/channels/{name}/broadcasts/{id}.
@@ -70,6 +71,7 @@ type ChannelUsage struct {
 type UsageList struct {
 	Usage     []ChannelUsage `json:"usage"`
 	NextAfter string         `json:"next_after,omitempty"`
+	Staleness
 }
 
 // ArchivedChannel is a channel that has a history.
@@ -85,6 +87,7 @@ type ArchivedChannel struct {
 type ArchivedChannelList struct {
 	Channels  []ArchivedChannel `json:"channels"`
 	NextAfter string            `json:"next_after,omitempty"`
+	Staleness
 }
 
 // ListBroadcasts returns a page of a channel's history, newest first. query may have limit and after.
@@ -113,7 +116,7 @@ func (c *Client) ListUsage(ctx context.Context, query url.Values) (UsageList, er
 	all := UsageList{Usage: []ChannelUsage{}}
 	for {
 		page, err := callAPI[UsageList](ctx, c, http.MethodGet, "/v1/usage?"+query.Encode()+"&after="+all.NextAfter, nil)
-		if all = (UsageList{append(all.Usage, page.Usage...), page.NextAfter}); err != nil || all.NextAfter == "" {
+		if all = (UsageList{append(all.Usage, page.Usage...), page.NextAfter, Staleness{all.IsStale || page.IsStale}}); err != nil || all.NextAfter == "" {
 			return all, err
 		}
 	}
@@ -124,7 +127,7 @@ func (c *Client) ListArchivedChannels(ctx context.Context) (ArchivedChannelList,
 	all := ArchivedChannelList{Channels: []ArchivedChannel{}}
 	for {
 		page, err := callAPI[ArchivedChannelList](ctx, c, http.MethodGet, "/v1/archive/channels?after="+all.NextAfter, nil)
-		if all = (ArchivedChannelList{append(all.Channels, page.Channels...), page.NextAfter}); err != nil || all.NextAfter == "" {
+		if all = (ArchivedChannelList{append(all.Channels, page.Channels...), page.NextAfter, Staleness{all.IsStale || page.IsStale}}); err != nil || all.NextAfter == "" {
 			return all, err
 		}
 	}

@@ -43,6 +43,7 @@ type Output struct {
 	Relay string `json:"relay,omitempty"`
 	status.Output
 	IsPending bool `json:"pending,omitempty"`
+	Staleness
 }
 
 // OmittedOutput describes an output that a backup cannot restore, because no response has its key.
@@ -57,6 +58,7 @@ type OmittedOutput struct {
 // OutputList is the response of GET /v1/channels/{name}/outputs.
 type OutputList struct {
 	Outputs []Output `json:"outputs"`
+	Staleness
 }
 
 // ListOutputs returns a channel's outputs in the order of their creation.

@@ -16,6 +16,7 @@ type Pathway struct {
 // PathwayList is the response of GET and PATCH /v1/pathways.
 type PathwayList struct {
 	Pathways []Pathway `json:"pathways"`
+	Staleness
 }
 
 // DefaultWeight is the value in a PathwayPatch that removes the weight that an operator has set.

@@ -28,6 +28,7 @@ type FixedHost struct {
 // RegionList is the response of GET /v1/regions.
 type RegionList struct {
 	Regions []Region `json:"regions"`
+	Staleness
 }
 
 // RegionPatch is the body of PATCH /v1/regions/{name}.

@@ -11,6 +11,7 @@ import (
 // RevokedViewerList is the response of GET /v1/channels/{name}/viewers.
 type RevokedViewerList struct {
 	Viewers []metadata.RevokedViewer `json:"revoked_viewers"`
+	Staleness
 }
 
 // RevokeViewer makes a channel refuse every token with viewerID, including later ones.

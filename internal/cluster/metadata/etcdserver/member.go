@@ -71,6 +71,14 @@ type runningMember struct {
 	heartbeats  heartbeats
 }
 
+// GetLocalStore returns nil unless etcd runs and has had a quorum, before which its data may be empty or far behind.
+func (m *Member) GetLocalStore() metadata.LocalStore {
+	if running := m.running.Load(); running != nil && running.isReady() && running.untilStop.Err() == nil {
+		return running
+	}
+	return nil
+}
+
 func (r *runningMember) isReady() bool {
 	select {
 	case <-r.ReadyNotify():
