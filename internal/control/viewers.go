@@ -112,8 +112,12 @@ func (a *API) restoreRevokedViewers(ctx context.Context, backup admin.Backup) er
 // ReclaimRevocations deletes the revocations that have outlasted their tokens, until ctx ends.
 func (a *API) ReclaimRevocations(ctx context.Context) {
 	for wait.Sleep(ctx, revocationReclaimInterval) {
-		if err := a.Channels.DeleteExpiredRevocations(ctx, time.Now()); err != nil {
-			a.Logger.Debug("expired revocations of viewers were not deleted", "error", err)
-		}
+		a.reclaimExpiredRevocations(ctx)
+	}
+}
+
+func (a *API) reclaimExpiredRevocations(ctx context.Context) {
+	if err := a.Channels.DeleteExpiredRevocations(ctx, a.GetEarliestTime()); err != nil {
+		a.Logger.Debug("expired revocations of viewers were not deleted", "error", err)
 	}
 }

@@ -75,7 +75,7 @@ func (a *API) revokeBatch(channelName string, channelID uint64, batch []queuedRe
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), confirmationTimeout)
 	defer cancel()
-	err := a.Channels.RevokeViewers(ctx, channelName, channelID, viewerIDs, time.Now().UTC().Add(revocationLifetime).Truncate(time.Second))
+	err := a.Channels.RevokeViewers(ctx, channelName, channelID, viewerIDs, a.GetRestrictionTime().Add(revocationLifetime).Truncate(time.Second))
 	switch {
 	case errors.Is(err, metadata.ErrTooManyRevocations) && len(batch) > 1: // Some may fit, or be repetitions.
 		a.revokeBatch(channelName, channelID, batch[:len(batch)/2])

@@ -67,7 +67,6 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addCache(states)
 	node.addTask(channels.RepairCatalog)
 	node.addTask(channels.ReclaimTombstones)
-	node.addTask(channels.ReclaimDeleted)
 	if tokenKeys != nil {
 		node.addTokenEnforcement(channels)
 	}
@@ -104,6 +103,8 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addTask(api.ReclaimCueIDs)
 	node.addTask(api.RunStallDetector)
 	node.addTask(api.ReclaimRevocations)
+	channels.GetDeletionTime = api.GetRestrictionTime
+	node.addTask(func(ctx context.Context) { channels.ReclaimDeleted(ctx, api.GetEarliestTime) })
 	node.addTask(api.MergeStoredRetentions)
 	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded)
 	// A revocation waits only for registered nodes, so the cache must have every earlier one.

@@ -220,7 +220,7 @@ type etcdCache interface {
 
 // FillReport implements status.Source.
 func (n *Node) FillReport(report *status.Report) {
-	report.BootID, report.CacheRevision = n.self.BootID, n.directory.Revision()
+	report.BootID, report.CacheRevision, report.WallTime = n.self.BootID, n.directory.Revision(), time.Now().UTC().Truncate(time.Second)
 	certificate := pki.NewRevocation(n.authorizer.GetCertificate())
 	report.HasSharedCertificate, report.CertificateNotBefore = certificate.Name == "", certificate.NotBefore
 	for _, cache := range n.caches {

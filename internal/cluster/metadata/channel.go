@@ -97,6 +97,8 @@ func hashSecret(secret string) string {
 // Channels is the table of channels, keyed by name.
 type Channels struct {
 	*Table[Channel]
+	// GetDeletionTime dates a DeletedChannel. It may be replaced before any use.
+	GetDeletionTime func() time.Time
 	// tombstones has a key for each name that has been deleted lately.
 	tombstones *Table[struct{}]
 	deleted    *Table[DeletedChannel]
@@ -111,6 +113,7 @@ func NewChannels(client *Client) *Channels {
 	return &Channels{
 		Table: NewTable[Channel](client, "channels"), tombstones: NewTable[struct{}](client, "deleted-channels"),
 		deleted: NewTable[DeletedChannel](client, "last-channel-states"), catalog: NewCatalog(client), readLimiter: rate.NewLimiter(50, 500),
+		GetDeletionTime: time.Now,
 	}
 }
 
@@ -202,7 +205,7 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 		if err != nil {
 			return true, err
 		}
-		lastState, err := c.deleted.BuildPut(formatChannelID(entry.Value.ID), DeletedChannel{entry.Value, time.Now().UTC()})
+		lastState, err := c.deleted.BuildPut(formatChannelID(entry.Value.ID), DeletedChannel{entry.Value, c.GetDeletionTime().UTC()})
 		if err != nil {
 			return true, err
 		}

@@ -49,12 +49,16 @@ func (c *Channels) RestoreSuspendedIDs(ctx context.Context, ids []uint64) (err e
 	return err
 }
 
-// ReclaimDeleted removes the deleted channels that have outlasted their retention, until ctx ends. The floor keeps the time of the last.
-func (c *Channels) ReclaimDeleted(ctx context.Context) {
+// ReclaimDeleted removes the deleted channels that have outlasted their retention by getTime, until ctx ends. The floor keeps the time of the last.
+func (c *Channels) ReclaimDeleted(ctx context.Context, getTime func() time.Time) {
+	c.runDeletedReclaimer(ctx, deletedChannelReclaimInterval, getTime)
+}
+
+func (c *Channels) runDeletedReclaimer(ctx context.Context, interval time.Duration, getTime func() time.Time) {
 	isUnused := func(deleted DeletedChannel) bool {
-		return !deleted.Channel.Settings.IsSuspended && time.Since(deleted.DeletedAt) > deletedChannelRetention
+		return !deleted.Channel.Settings.IsSuspended && getTime().Sub(deleted.DeletedAt) > deletedChannelRetention
 	}
-	c.deleted.RunReclaimer(ctx, deletedChannelReclaimInterval, isUnused, func(floor, deleted DeletedChannel) DeletedChannel {
+	c.deleted.RunReclaimer(ctx, interval, isUnused, func(floor, deleted DeletedChannel) DeletedChannel {
 		if deleted.DeletedAt.After(floor.DeletedAt) {
 			floor.DeletedAt = deleted.DeletedAt
 		}

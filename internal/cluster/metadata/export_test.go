@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -30,4 +31,9 @@ func (c *Client) SetTransactionHook(hook TransactionHook) {
 func SendProbe(ctx context.Context, client *Client) error {
 	_, err := client.sendProbe(ctx)
 	return err
+}
+
+// ReclaimDeletedEvery is ReclaimDeleted with another interval.
+func (c *Channels) ReclaimDeletedEvery(ctx context.Context, interval time.Duration, getTime func() time.Time) {
+	c.runDeletedReclaimer(ctx, interval, getTime)
 }

@@ -25,6 +25,8 @@ type Report struct {
 	DiskFault string `json:"disk_fault,omitempty"`
 	// BootID is that of the reporting process, which may not have registered yet.
 	BootID uint64 `json:"boot_id,string"`
+	// WallTime is the node's clock when it made the report. An earlier release omits it.
+	WallTime time.Time `json:"wall_time,omitzero"`
 	// CacheRevision is an etcd revision up to which all of the node's caches reflect every write.
 	CacheRevision int64 `json:"cache_revision,omitempty"`
 	// HasSharedCertificate and CertificateNotBefore describe the certificate of the node's new connections.
