@@ -97,6 +97,8 @@ type acquisition struct {
 	AcquireRequest
 	arrivedAt time.Duration
 	done      func(*Writer, error)
+	// hasReadEnd reports that the request arrived with a NextEndSequence.
+	hasReadEnd bool
 }
 
 // Acquire passes done a local writer that accepts records, after a takeover or on a new timeline if necessary.
@@ -104,7 +106,7 @@ type acquisition struct {
 // done may run before Acquire returns, and must not call the Node.
 func (n *Node) Acquire(request AcquireRequest, done func(*Writer, error)) {
 	c := n.channel(request.Channel)
-	c.acquisitions = append(c.acquisitions, acquisition{request, n.readClock(), done})
+	c.acquisitions = append(c.acquisitions, acquisition{request, n.readClock(), done, request.NextEndSequence != 0})
 	c.activate()
 	c.watchState()
 	c.advance()
@@ -165,7 +167,7 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 		request.done(nil, fmt.Errorf("%w: the local writer of %q cannot commit", ErrUnavailable, c.name))
 	case isWritable && (!w.isSuspended || request.IsEndRequest):
 		request.done(w, nil)
-	case isEnded && c.awaitsEndClock(request.AcquireRequest):
+	case isEnded && c.awaitsEndClock(request):
 		request.done(nil, fmt.Errorf("%w: origin %q has not measured the clock of the last end", ErrUnavailable, c.node.self.Name))
 	case isEnded && isConfirmed && request.isTimedOutIn(c.state):
 		request.done(nil, ErrTimedOut)

@@ -31,8 +31,9 @@ func (s State) findDiscontinuityLimit() uint64 {
 // whether the numbers start again.
 func (s State) selectFirstDiscontinuityCount(channelID, firstSequence uint64) (count uint64, isRestarted bool) {
 	count = s.findDiscontinuityLimit()
-	// Players may still have the previous playlist, and those of a deleted channel may not have seen its end.
-	if s.HasWriter() || s.ChannelID != 0 && s.ChannelID != channelID {
+	// Players may still have the previous playlist, and those of a deleted channel may not have seen its end. Its successor
+	// may have the same ID, and then follows a release that came before the end's retention was over.
+	if s.HasWriter() || s.Phase == PhaseReleased || s.ChannelID != 0 && s.ChannelID != channelID {
 		count++
 	}
 	if isRestarted = !s.IsOpen() && count > maxInheritedDiscontinuityCount; isRestarted {

@@ -38,9 +38,14 @@ func (c *channel) findEndBefore(openedAt time.Duration) uint64 {
 	return 0
 }
 
-// awaitsEndClock reports whether a node that has just started may still measure the clock that would admit the request.
-func (c *channel) awaitsEndClock(request AcquireRequest) bool {
-	if request.ConnectionAge == 0 || request.ContinuesBroadcast || c.state.EndTime.IsZero() || c.node.environment.Uptime() > HoldDownPeriod {
+// endOrderTimeout is the age until which a connection of unknown order tries other origins. None may have the clock of the end,
+// and a refusal then lets the host open a connection whose order is known.
+const endOrderTimeout = 10 * time.Second
+
+// awaitsEndClock reports whether this node, if it has just started, or another origin may still have the clock that would admit the request.
+func (c *channel) awaitsEndClock(request acquisition) bool {
+	mayAskOthers := !request.hasReadEnd && request.ConnectionAge < endOrderTimeout
+	if request.ConnectionAge == 0 || request.ContinuesBroadcast || c.state.EndTime.IsZero() || c.node.environment.Uptime() > HoldDownPeriod && !mayAskOthers {
 		return false
 	}
 	_, isMeasured := c.node.listClockOffsets()[c.state.EndClockName]

@@ -45,6 +45,31 @@ func TestRestartedOriginsOrderAConnectionWithAnEnd(t *testing.T) {
 	}
 }
 
+func TestOriginWithoutTheClockOfAnEndRefersAConnectionOfUnknownOrder(t *testing.T) {
+	t.Parallel()
+	c := startLargeCluster(t, 3, 1)
+	c.runFor(HoldDownPeriod)
+	w := c.node(0).channel(buildRequest(0).Channel).writer
+	end := &media.Header{Position: media.Position{Sequence: w.FirstSequence}, Kind: media.KindEnd}
+	end.Events = []media.Event{{Type: media.EventEnded, Position: end.Position, Time: c.node(0).WallTime()}}
+	w.lastAppended, w.lastCommitted = end, end
+	c.runFor(time.Second)
+	w.Release()
+	c.runFor(2 * time.Second)
+	// Like an origin of a large cluster, it monitors no peer with that clock, and loads the state only for the request.
+	late := c.node(2).channel(buildRequest(0).Channel)
+	late.state.EndClockName, late.endObservedAt = "unmonitored", c.node(2).readClock()
+
+	request := buildRequest(0)
+	request.ConnectionAge = endOrderTimeout
+	require.ErrorIs(t, c.node(2).acquire(request), ErrEnded)
+	request.ConnectionAge, request.NextEndSequence = 2*time.Second, 1
+	require.ErrorIs(t, c.node(2).acquire(request), ErrEnded, "the host's node has read the order")
+	request.NextEndSequence = 0
+	require.ErrorIs(t, c.node(2).acquire(request), ErrUnavailable)
+	require.NoError(t, c.node(0).acquire(request))
+}
+
 func TestEndWithoutABroadcastStopsTheSessionsFromBeforeARestore(t *testing.T) {
 	restored := State{Membership: Membership{Generation: 1}, Numbering: Numbering{SequenceLimit: 5000, IsRestored: true}}
 	ended, isChanged := restored.EndUnknownBroadcast()

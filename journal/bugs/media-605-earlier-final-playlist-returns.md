@@ -8,6 +8,9 @@
 
 **Fix.** A catalog entry with a later revision is a successor too, and the edge looks for one periodically.
 
+**Elsewhere.** A successor with the same ID had no discontinuity, so a viewer who had missed the end got the next show with no mark. A timeline now starts with one after
+any release that did not serve the end for its whole retention (`TestSuccessorWithTheSameIDHasAHigherDiscontinuityCount`).
+
 **Cost.** None measured. A change of settings that reaches an edge only after the channel's deletion costs it the final playlist.
 
 **Test.** `TestSuccessorWithTheSameIDEndsTheFinalPlaylist`.
