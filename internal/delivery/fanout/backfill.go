@@ -183,16 +183,19 @@ func (c *channel) hasUnsentFetch() bool {
 func (c *channel) findUnsentFetch(source *parent) (first *fetch) {
 	for index := range c.fetches {
 		pending, limit := &c.fetches[index], maxFetchCount
+		if pending.isSent {
+			continue
+		}
+		lane := c.selectFetchLane(source, pending.payloadID)
 		switch {
 		case c.shedding.isUnlisted(pending.payloadID):
 			limit = 1
-		case source.hasLanes && pending.rungs == lowestRung:
+		case lane == selectLane(lowestRung, true):
 			limit = maxLowestFarFetchCount
 		case source.hasLanes:
 			limit = maxFarFetchCount
 		}
-		hasRoom := source.fetchCounts[selectLane(pending.rungs, source.hasLanes)] < limit
-		if !pending.isSent && hasRoom && (first == nil || pending.isAwaited && !first.isAwaited) {
+		if source.fetchCounts[lane] < limit && (first == nil || pending.isAwaited && !first.isAwaited) {
 			first = pending
 		}
 	}
@@ -215,7 +218,7 @@ func (p *parent) fetchPayloads() {
 }
 
 func (p *parent) sendFetch(state *channel, payload payloadID) {
-	lane := selectLane(payload.rungs, p.hasLanes)
+	lane := state.selectFetchLane(p, payload)
 	p.link.send(message{messageType: typeFetch, channel: state.name, payload: payload, liveRungs: state.liveRungs, lane: lane})
 	p.fetchCounts[lane]++
 }

@@ -166,7 +166,8 @@ func (s *subscription) sendDeferredPayloads(state *channel) {
 		if record := state.window.FindRecord(payload.position); record != nil {
 			for rungs := range splitRungs(payload.rungs&^record.MissingRungs(), s.hasLanes) {
 				s.child.send(message{
-					messageType: typePayload, channel: state.name, records: []*media.Record{record}, payload: payloadID{rungs: rungs}, lane: selectLane(rungs, s.hasLanes),
+					messageType: typePayload, channel: state.name, records: []*media.Record{record}, payload: payloadID{rungs: rungs},
+					lane: selectLadderLane(record.Ladder, rungs, s.hasLanes),
 				})
 			}
 			payload.rungs &= record.MissingRungs()

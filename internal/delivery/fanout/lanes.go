@@ -42,6 +42,31 @@ func selectLane(rungs media.RungSet, hasLanes bool) int {
 	return min(1+bits.TrailingZeros8(uint8(rungs)), laneCount-1)
 }
 
+// laneBitrates holds, for each lane above the lowest, the bit/s from which a ladder's lowest rung takes it. Each lies between two default rungs.
+var laneBitrates = []int{600_000, 1_100_000, 2_100_000, 3_900_000}
+
+// selectLadderLane is selectLane for a ladder whose lowest rung may be far above the default one, such as a pass-through show's.
+// In the lowest lane, which yields to none, it would stop every other channel of a narrow link.
+func selectLadderLane(ladder media.Ladder, rungs media.RungSet, hasLanes bool) int {
+	lane := selectLane(rungs, hasLanes)
+	if lane == controlLane || len(ladder) == 0 {
+		return lane
+	}
+	offset, _ := slices.BinarySearch(laneBitrates, ladder[0].Bitrate+1)
+	return min(lane+offset, laneCount-1)
+}
+
+// selectFetchLane returns the lane in which source sends a payload of the window.
+func (c *channel) selectFetchLane(source *parent, payload payloadID) int {
+	var ladder media.Ladder
+	if source.hasLanes {
+		if record := c.window.FindRecord(payload.position); record != nil {
+			ladder = record.Ladder
+		}
+	}
+	return selectLadderLane(ladder, payload.rungs, source.hasLanes)
+}
+
 // splitRungs returns each rung as its own set if hasLanes, and otherwise rungs unless it is empty.
 func splitRungs(rungs media.RungSet, hasLanes bool) iter.Seq[media.RungSet] {
 	return func(yield func(media.RungSet) bool) {

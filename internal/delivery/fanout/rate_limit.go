@@ -17,6 +17,8 @@ const (
 	// A lane is measured every rateLimitInterval, until it is idle and rateLimitDuration has passed since its last payload.
 	rateLimitInterval = 50 * time.Millisecond
 	rateLimitDuration = time.Second
+	// laneUseDuration outlasts the gaps between a channel's payloads.
+	laneUseDuration = 3 * time.Second
 	// maxLaneBacklog is the time for which a lane's unsent data may wait before higher lanes yield to it.
 	maxLaneBacklog = 500 * time.Millisecond
 	// A limit ends after limitDuration without queueing delay.
@@ -35,6 +37,8 @@ const (
 // because BBR fills the bottleneck's queue, in which barriers, headers and the lowest rung then wait or are dropped.
 type laneRates struct {
 	lanes [laneCount]laneRate
+	// lowestLane is the lowest that has had a payload within laneUseDuration, if that is known. It has nothing to yield to.
+	lowestLane int
 	// minRoundTrip is 0 until the route has become longer. The kernel keeps the minimum of the earlier route for 5 minutes.
 	minRoundTrip time.Duration
 	// unexplainedSince is zero unless the lowest lane has queueing delay that no reduction can remove.
@@ -58,9 +62,12 @@ func (r *laneRates) update(now time.Time, lane int, path wire.Path) (bytesPerSec
 	if float64(path.UnsentSize) > path.DeliveryRate*maxLaneBacklog.Seconds() {
 		rate.backlogUntil = now.Add(path.RoundTrip)
 	}
-	if lane == selectLane(lowestRung, true) {
-		r.updateMinRoundTrip(now, lane, path)
-		return 0
+	if lane <= max(r.lowestLane, selectLane(lowestRung, true)) {
+		if r.updateMinRoundTrip(now, lane, path); rate.limit == 0 {
+			return 0
+		}
+		rate.limit = 0
+		return maxLaneRate
 	}
 	if rate.limit != minLaneRate {
 		rate.yieldsUntil = now.Add(2 * path.RoundTrip)
@@ -118,6 +125,8 @@ type rateLimiter struct {
 	mutex sync.Mutex
 	rates laneRates
 	conns [laneCount]*wire.Conn
+	// usedUntil is laneUseDuration after each lane's last payload.
+	usedUntil [laneCount]time.Time
 	// activeUntil is zero unless the goroutine exists.
 	activeUntil time.Time
 }
@@ -137,14 +146,15 @@ func (l *rateLimiter) activate(lane int, conn *wire.Conn) {
 			}
 		}()
 	}
-	l.conns[lane], l.activeUntil = conn, time.Now().Add(rateLimitDuration)
+	now := time.Now()
+	l.conns[lane], l.activeUntil, l.usedUntil[lane] = conn, now.Add(rateLimitDuration), now.Add(laneUseDuration)
 }
 
 func (l *rateLimiter) measureLanes() (isActive bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
-	isActive = now.Before(l.activeUntil)
+	isActive, l.rates.lowestLane = now.Before(l.activeUntil), slices.IndexFunc(l.usedUntil[:], now.Before)
 	for lane, conn := range slices.Backward(l.conns[:]) {
 		if conn == nil {
 			continue

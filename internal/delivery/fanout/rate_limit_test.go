@@ -50,6 +50,15 @@ func TestLimitedLaneYieldsToTheBacklogOfALowerOne(t *testing.T) {
 	require.InDelta(t, 700e3, rates.update(now, 5, path), 1)
 }
 
+func TestLowestLaneInUseHasNoLimit(t *testing.T) {
+	var rates laneRates
+	now, path := time.Now(), wire.Path{RoundTrip: time.Second, MinRoundTrip: 100 * time.Millisecond, DeliveryRate: 1e6}
+	require.InDelta(t, 700e3, rates.update(now, 5, path), 1)
+	rates.lowestLane = 5
+	require.Equal(t, maxLaneRate, rates.update(now.Add(time.Second), 5, path))
+	require.Zero(t, rates.update(now.Add(2*time.Second), 5, path))
+}
+
 func TestLongerRouteLimitsTheLanesOnlyBriefly(t *testing.T) {
 	var rates laneRates
 	now := time.Now()

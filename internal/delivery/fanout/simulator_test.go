@@ -41,6 +41,8 @@ type simulator struct {
 
 	log         *mediatest.Log
 	commitTimes []time.Duration
+	// ladder, unless it is nil, replaces that of new records.
+	ladder media.Ladder
 	// writer is nil during a takeover. Other origins keep referring children to the last one.
 	writer                          *simulatedNode
 	writerName                      string
@@ -141,6 +143,9 @@ func (s *simulator) runFor(duration time.Duration) {
 func (s *simulator) commitPart() {
 	if writer := s.writer; writer != nil && !writer.isDead && writer.pausedUntil <= s.now && !s.isSuspended {
 		record := s.log.AppendParts(1)
+		if s.ladder != nil {
+			record.Ladder = s.ladder
+		}
 		s.commitTimes = append(s.commitTimes, s.now)
 		writer.schedule(s.now, func() {
 			writer.tree.addRecords(writer.tree.useChannel(s.now, simulatedChannel), []*media.Record{record}, true)
