@@ -28,14 +28,8 @@ func (c *shieldConfig) addFlags(flags *pflag.FlagSet) {
 func (c *shieldConfig) setUp(node *Node) (edge.CDNConfig, error) {
 	if c.secretPath == "" && c.isShield {
 		return edge.CDNConfig{}, errors.New("--shield needs --cdn-secret-file")
-	} else if c.secretPath == "" {
-		return edge.CDNConfig{}, nil
 	}
-	var secrets cdn.Secrets
-	text, err := config.ReadText(c.secretPath)
-	if err == nil {
-		secrets, err = cdn.ParseSecrets(text)
-	}
+	secrets, err := c.loadSecrets()
 	if err != nil {
 		return edge.CDNConfig{}, fmt.Errorf("--cdn-secret-file %s: %w", c.secretPath, err)
 	}
@@ -43,7 +37,20 @@ func (c *shieldConfig) setUp(node *Node) (edge.CDNConfig, error) {
 	node.addCache(pathways)
 	node.self.IsShield = c.isShield
 	isClosed := func(name string) bool { return pathways.GetCachedWeights().GetWeight(name) == 0 }
-	return edge.CDNConfig{Secrets: secrets, IsShield: c.isShield, IsClosed: isClosed}, nil
+	knownNames := secrets.ListNames()
+	hasOpenCDN := func() bool { return pathways.GetCachedWeights().HasOpenCDN(knownNames) }
+	return edge.CDNConfig{Secrets: secrets, IsShield: c.isShield, IsClosed: isClosed, HasOpenCDN: hasOpenCDN}, nil
+}
+
+func (c *shieldConfig) loadSecrets() (cdn.Secrets, error) {
+	if c.secretPath == "" {
+		return nil, nil
+	}
+	text, err := config.ReadText(c.secretPath)
+	if err != nil {
+		return nil, err
+	}
+	return cdn.ParseSecrets(text)
 }
 
 // maxCDNCount keeps a router's registration small.

@@ -30,6 +30,16 @@ func (w PathwayWeights) GetWeight(name string) int {
 	return defaultCDNWeight
 }
 
+// HasOpenCDN reports whether a CDN has a weight above 0. knownNames are those of the CDNs that may have the default weight.
+func (w PathwayWeights) HasOpenCDN(knownNames []string) bool {
+	for name, weight := range w {
+		if name != EdgesPathway && weight > 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(knownNames, func(name string) bool { return w.GetWeight(name) > 0 })
+}
+
 // Validate checks weights that come from outside the cluster.
 func (w PathwayWeights) Validate() error {
 	if len(w) > maxPathwayCount {

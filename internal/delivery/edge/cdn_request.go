@@ -40,6 +40,8 @@ type CDNConfig struct {
 	IsShield bool
 	// IsClosed reports that the viewers of the named CDN should leave it. It must not block, and may be nil.
 	IsClosed func(name string) bool
+	// HasOpenCDN reports that routers may send a viewer to a CDN. It must not block, and may be nil.
+	HasOpenCDN func() bool
 }
 
 // authenticateCache returns the name of the CDN that has sent request, which is empty for a viewer, or an error response.

@@ -31,14 +31,17 @@ func (q *query) preparesSwipe() bool {
 	return q.swipeValue == swipeIfWatched || q.swipeValue == swipeConnect || q.swipeValue == swipeProbe
 }
 
-// prepareSwipe answers an authorized request for the multivariant playlist. A CDN's viewer is sent to the router, which
-// knows the pathways' weights.
+// prepareSwipe answers an authorized request for the multivariant playlist. A viewer who has or may get a CDN is sent to the
+// router, which divides viewers by the pathways' weights.
 func (e *Edge) prepareSwipe(channelName, swipeValue string, isFromCDN bool, now time.Time) *httpserver.Response {
 	if swipeValue == swipeProbe {
 		return probeResponse
 	}
 	watched := e.channels.find(channelName)
 	if swipeValue == swipeConnect || isFromCDN || watched == nil || watched.viewers.count() < minStayingViewerCount {
+		return noContentResponse
+	}
+	if hasOpenCDN := e.channels.config.CDN.HasOpenCDN; hasOpenCDN != nil && hasOpenCDN() {
 		return noContentResponse
 	}
 	current := watched.snapshot.Load()

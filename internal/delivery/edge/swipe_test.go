@@ -11,7 +11,8 @@ import (
 )
 
 func TestSwipeStaysOnlyOnAWatchedAndCurrentChannel(t *testing.T) {
-	runFixture(t, Config{}, func(f *fixture) {
+	hasOpenCDN := false
+	runFixture(t, Config{CDN: CDNConfig{HasOpenCDN: func() bool { return hasOpenCDN }}}, func(f *fixture) {
 		watchedPath, connectPath := "/live/shoes/index.m3u8?swipe=if-watched", "/live/shoes/index.m3u8?swipe=connect"
 		f.requireResponse(f.get(watchedPath), noContentResponse)
 		f.requireResponse(f.get(connectPath), noContentResponse)
@@ -28,6 +29,10 @@ func TestSwipeStaysOnlyOnAWatchedAndCurrentChannel(t *testing.T) {
 		stream := f.get(watchedPath)
 		require.Equal(f, http.StatusOK, stream.response().Status())
 		require.Contains(f, stream.body(), "\n480p.m3u8"+hls.FormatStreamQuery(testTimeline.GetStreamID())+"\n")
+
+		hasOpenCDN = true
+		f.requireResponse(f.get(watchedPath), noContentResponse)
+		hasOpenCDN = false
 
 		f.advance(2 * time.Second)
 		f.requireResponse(f.get(watchedPath), noContentResponse)
