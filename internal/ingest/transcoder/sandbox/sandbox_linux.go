@@ -28,14 +28,17 @@ var (
 	devicePatterns = []string{"/dev/null", "/dev/dri", "/dev/nvidia*"}
 )
 
-// Start starts command without the node's variables, and with at most memoryLimit bytes of private writable memory. On a
-// kernel with Landlock, it also cannot open other files than libraries and video devices, use the network, or signal
+// Start starts command without the node's variables or the network, and with at most memoryLimit bytes of private writable memory. On a
+// kernel with Landlock, it also cannot open other files than libraries and video devices, or signal
 // other processes. The memory limit applies from when Start returns.
 func Start(command *exec.Cmd, memoryLimit uint64) error {
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "VASELKA_") })
 	err := runOnDisposableThread(func() error {
 		if err := restrictThread(command.Path); err != nil {
 			return fmt.Errorf("applying Landlock: %w", err)
+		}
+		if err := denyNetworkSockets(); err != nil {
+			return fmt.Errorf("applying seccomp: %w", err)
 		}
 		return command.Start()
 	})
