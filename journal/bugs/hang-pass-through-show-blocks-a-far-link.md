@@ -1,4 +1,4 @@
-# HANG-604: One pass-through show stopped every channel behind a narrow far link
+# One pass-through show stopped every channel behind a narrow far link
 
 **Found by** an independent test of the core.
 
