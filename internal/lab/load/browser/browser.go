@@ -69,6 +69,8 @@ func (b *Browser) startProcess(extraArguments []string) (err error) {
 	defer childOutput.Close()
 	b.responses = bufio.NewReader(b.responsePipe)
 	b.command = exec.Command(arguments[0], arguments[1:]...)
+	// Chromium sets this after its threads have started. Adding a variable moves the environment, which crashes a concurrent getenv.
+	b.command.Env = append(os.Environ(), "FC_FONTATIONS=1")
 	b.command.ExtraFiles = []*os.File{childInput, childOutput}
 	b.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	return b.command.Start()

@@ -1,4 +1,4 @@
-# One pass-through show stopped every channel behind a narrow far link
+# HANG-610: One pass-through show stopped every channel behind a narrow far link
 
 **Found by** an independent test of the core.
 
