@@ -4,7 +4,6 @@ package control
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -136,9 +135,6 @@ func TestPrivateReachesAnEdgeThatIsCutOffFromEtcd(t *testing.T) {
 			paths := listResourcePaths(t, edge.URL)
 
 			_, err := cluster.Admin.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsPublic: new(false)})
-			if isRecovered && errors.Is(err, admin.ErrPending) { // No restriction is certain within 5 s of a restore.
-				_, err = cluster.Admin.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsPublic: new(false)})
-			}
 			require.NoError(t, err)
 			for _, path := range paths {
 				assertStatus(t, edge.URL+path, http.StatusForbidden, http.StatusServiceUnavailable)

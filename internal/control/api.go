@@ -28,7 +28,10 @@ import (
 	"vaselka/internal/restream"
 )
 
-const maxRequestSize = 64 << 10
+const (
+	maxRequestSize      = 64 << 10
+	revokeViewerPattern = "DELETE /v1/channels/{name}/viewers/{id}"
+)
 
 // Config holds the dependencies of the API. The caller runs the directory and the tables.
 type Config struct {
@@ -130,7 +133,7 @@ func (a *API) listRoutes() []route {
 		newRoute("POST /v1/channels/{name}/captions", admin.ScopeCues, http.StatusCreated, a.createCaption),
 		newRoute("POST /v1/channels/{name}/tokens", admin.ScopePlayback, http.StatusCreated, a.createToken),
 		newRoute("GET /v1/channels/{name}/viewers", admin.ScopePlayback, http.StatusOK, a.listRevokedViewers),
-		newActionRoute("DELETE /v1/channels/{name}/viewers/{id}", admin.ScopePlayback, a.revokeViewer),
+		newActionRoute(revokeViewerPattern, admin.ScopePlayback, a.revokeViewer),
 		newActionRoute("PUT /v1/channels/{name}/viewers/{id}", admin.ScopePlayback, a.readmitViewer),
 		newRoute("GET /v1/channels/{name}/outputs", admin.ScopeRead, http.StatusOK, a.listOutputs),
 		newRoute("POST /v1/channels/{name}/outputs", admin.ScopeChannels, http.StatusCreated, a.createOutput),
@@ -245,14 +248,8 @@ func (a *API) authorizeAndHandle(request *http.Request, route route) (any, error
 }
 
 func (a *API) serveRoute(writer http.ResponseWriter, request *http.Request, route route) {
-	if route.hasResponseDeadline() {
-		var cancel context.CancelFunc
-		request, cancel = withResponseDeadline(request)
-		defer cancel()
-	}
 	tokenName, _ := a.findToken(getBearerToken(request)) // The request may revoke its own token.
-	result, err := a.authorizeAndHandle(request, route)
-	result, err = a.confirmOutcome(request, route, result, err)
+	result, err := a.runAndConfirm(request, route)
 	statusCode, loggedPath := route.statusCode, request.URL.Path
 	if _, hasNoBody := result.(noBody); admin.IsPending(err) && !hasNoBody {
 		statusCode = http.StatusAccepted

@@ -42,7 +42,7 @@ func TestOneWrongClockLiftsNoRevocation(t *testing.T) {
 			require.NoError(t, err)
 			require.Len(t, list, test.expectedCount, name)
 
-			result := make(chan error, 1)
+			result := make(chan revocationResult, 1)
 			f.revokeBatch("shop", channel.Value.ID, []queuedRevocation{{ctx: t.Context(), viewerID: "ann", result: result}})
 			<-result // The fixture's edges confirm nothing.
 			list, err = f.Channels.ListRevokedViewers(t.Context(), channel.Value.ID)

@@ -38,6 +38,32 @@ func withResponseDeadline(request *http.Request) (*http.Request, context.CancelF
 	return request.WithContext(ctx), cancel
 }
 
+// successTimeKey is the context key of a *time.Time before which a request must not get a success status.
+type successTimeKey struct{}
+
+// delaySuccess holds the success status of the request of ctx until successTime. That wait cannot fail, so the response deadline
+// excludes it: between distant regions, both together would exceed the deadline in every repetition.
+func delaySuccess(ctx context.Context, successTime time.Time) {
+	*ctx.Value(successTimeKey{}).(*time.Time) = successTime
+}
+
+// runAndConfirm returns a change's outcome once that is certain. Any outcome but a success is known within the response deadline.
+func (a *API) runAndConfirm(request *http.Request, route route) (any, error) {
+	var successTime time.Time
+	clientCtx := context.WithValue(request.Context(), successTimeKey{}, &successTime)
+	if request = request.WithContext(clientCtx); route.hasResponseDeadline() {
+		var cancel context.CancelFunc
+		request, cancel = withResponseDeadline(request)
+		defer cancel()
+	}
+	result, err := a.authorizeAndHandle(request, route)
+	result, err = a.confirmOutcome(request, route, result, err)
+	if err == nil && !successTime.IsZero() && !wait.Sleep(clientCtx, time.Until(successTime)) {
+		return nil, clientCtx.Err()
+	}
+	return result, err
+}
+
 // hasResponseDeadline reports whether the route is a change, and not one whose duration depends on the amount of data or on etcd's members.
 func (r route) hasResponseDeadline() bool {
 	isLong := slices.ContainsFunc([]string{"/restore", "/defragment", "/nodes/", "/broadcasts/"}, func(text string) bool { return strings.Contains(r.pattern, text) })

@@ -36,7 +36,8 @@ func (a *API) confirmOutcome(request *http.Request, route route, result any, err
 	refusal, isRefusal := errors.AsType[*admin.Error](err)
 	isRepetition := isRefusal && (refusal.StatusCode == http.StatusConflict && route.statusCode == http.StatusCreated && route.scope != admin.ScopeCues ||
 		refusal.StatusCode == http.StatusNotFound && request.Method == http.MethodDelete)
-	if a.EtcdMember == nil || !route.changesEtcd() || err != nil && !isRepetition {
+	isWitnessed := err == nil && route.pattern == revokeViewerPattern // See confirmBatch.
+	if a.EtcdMember == nil || !route.changesEtcd() || isWitnessed || err != nil && !isRepetition {
 		return result, err
 	}
 	request, cancel := withResponseDeadline(request)

@@ -9,17 +9,16 @@ import (
 
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/origin"
-	"vaselka/internal/transport/wait"
 )
 
 // revocationMargin covers the time from an edge's check to its write, and clocks whose rates differ slightly.
 const revocationMargin = 100 * time.Millisecond
 
-// confirmRestriction returns nil once every node follows the channel's access rules as etcd has them, or serves nothing. A node
+// confirmRestriction returns the time from which every node follows the channel's access rules as etcd has them, or serves nothing. A node
 // needs an answer from etcd or from the writer that is at most token.RevocationBound old, so no list of nodes is involved.
 // The only error says that the change is pending.
-func (a *API) confirmRestriction(ctx context.Context, channelName string) error {
-	err := a.repeatUntilRecorded(ctx, channelName, func(ctx context.Context) (stateCondition, error) {
+func (a *API) confirmRestriction(ctx context.Context, channelName string) (effectiveTime time.Time, err error) {
+	err = a.repeatUntilRecorded(ctx, channelName, func(ctx context.Context) (stateCondition, error) {
 		// An origin that has run through a recovery exits soon after the restore. The new etcd does not list it as a writer.
 		if err := a.Channels.WaitUntilSettled(ctx); err != nil {
 			return nil, err
@@ -38,19 +37,23 @@ func (a *API) confirmRestriction(ctx context.Context, channelName string) error 
 		}
 		return nil, nil
 	})
-	if err == nil && !wait.Sleep(ctx, token.RevocationBound+revocationMargin) {
-		err = ctx.Err()
-	}
 	if err != nil {
-		return newPendingError("the change is recorded, but an edge that is cut off from etcd may not have it: %v", err)
+		return time.Time{}, newPendingError("the change is recorded, but an edge that is cut off from etcd may not have it: %v", err)
 	}
-	return nil
+	return time.Now().Add(token.RevocationBound + revocationMargin), nil
+}
+
+// confirmPrivacy is confirmRestriction for the request of ctx, whose success it delays. The only error says that the change is pending.
+func (a *API) confirmPrivacy(ctx context.Context, channelName string) error {
+	effectiveTime, err := a.confirmRestriction(ctx, channelName)
+	delaySuccess(ctx, effectiveTime)
+	return err
 }
 
 // confirmSuspension also waits for the end of the channel's broadcast. The only error says that the change is pending.
 func (a *API) confirmSuspension(ctx context.Context, channelName string) error {
 	var steps errgroup.Group
 	steps.Go(func() error { return a.confirmRevocation(ctx, channelName) })
-	steps.Go(func() error { return a.confirmRestriction(ctx, channelName) })
+	steps.Go(func() error { return a.confirmPrivacy(ctx, channelName) })
 	return steps.Wait()
 }

@@ -60,9 +60,8 @@ func TestPrivateAfterARestoreWaitsForOriginsThatRanThroughTheRecovery(t *testing
 		require.NoError(t, err)
 		assert.True(t, f.readCatalogEntry(t, "shop").RequiresToken, "a backup of an earlier release is private in a cluster with keys")
 		startTime := time.Now()
-		require.ErrorIs(t, f.setPublic(t, false), admin.ErrPending, "both waits together exceed the deadline of a response")
-		assert.Greater(t, time.Since(startTime), 2*time.Second+token.RevocationBound)
 		require.NoError(t, f.setPublic(t, false))
+		assert.Greater(t, time.Since(startTime), 2*time.Second+token.RevocationBound)
 	})
 }
 

@@ -63,7 +63,7 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 	if patch.IsSuspended != nil && *patch.IsSuspended {
 		err = a.confirmSuspension(request.Context(), entry.Key)
 	} else if makesPrivate {
-		err = a.confirmRestriction(request.Context(), entry.Key)
+		err = a.confirmPrivacy(request.Context(), entry.Key)
 	}
 	if err == nil && changesRetention {
 		err = a.confirmRetention(request.Context(), entry, readErr)

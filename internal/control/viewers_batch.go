@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"vaselka/internal/cluster/metadata"
 )
 
@@ -24,12 +26,18 @@ type revocationQueues struct {
 type queuedRevocation struct {
 	ctx      context.Context
 	viewerID string
-	result   chan error
+	result   chan revocationResult
 }
 
-// submitRevocation returns once no node serves the viewer.
+// revocationResult holds the results of confirmBatch, or the error of the write.
+type revocationResult struct {
+	effectiveTime time.Time
+	err           error
+}
+
+// submitRevocation delays the success of the request of ctx until no node serves the viewer.
 func (a *API) submitRevocation(ctx context.Context, channelName string, viewer metadata.RevokedViewer) error {
-	queued, all := queuedRevocation{ctx, viewer.ViewerID, make(chan error, 1)}, &a.revocations
+	queued, all := queuedRevocation{ctx, viewer.ViewerID, make(chan revocationResult, 1)}, &a.revocations
 	all.mutex.Lock()
 	if all.queues == nil {
 		all.queues = map[uint64][]queuedRevocation{}
@@ -40,8 +48,9 @@ func (a *API) submitRevocation(ctx context.Context, channelName string, viewer m
 	}
 	all.mutex.Unlock()
 	select {
-	case err := <-queued.result:
-		return err
+	case result := <-queued.result:
+		delaySuccess(ctx, result.effectiveTime)
+		return result.err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -87,6 +96,7 @@ func (a *API) revokeBatch(channelName string, channelID uint64, batch []queuedRe
 		err = newUnknownChannelError(channelName)
 	}
 	go func() {
+		result := revocationResult{err: err}
 		if err == nil {
 			deadline, hasDeadline := batch[0].ctx.Deadline() // The oldest request must learn that the change is recorded.
 			if !hasDeadline {
@@ -94,10 +104,23 @@ func (a *API) revokeBatch(channelName string, channelID uint64, batch []queuedRe
 			}
 			ctx, cancel := context.WithDeadline(context.Background(), deadline.Add(-responseMargin))
 			defer cancel()
-			err = a.confirmRestriction(ctx, channelName)
+			result.effectiveTime, result.err = a.confirmBatch(ctx, channelName)
 		}
 		for _, queued := range batch {
-			queued.result <- err
+			queued.result <- result
 		}
 	}()
+}
+
+// confirmBatch is confirmRestriction, and awaits etcd's witnesses meanwhile: a revocation's write takes the most round trips of any change.
+func (a *API) confirmBatch(ctx context.Context, channelName string) (effectiveTime time.Time, err error) {
+	var witnesses errgroup.Group
+	if a.EtcdMember != nil {
+		witnesses.Go(func() error { return a.EtcdMember.ConfirmChanges(ctx) })
+	}
+	effectiveTime, err = a.confirmRestriction(ctx, channelName)
+	if cause := witnesses.Wait(); cause != nil && err == nil {
+		err = newPendingError("the change is recorded, but %v", cause)
+	}
+	return effectiveTime, err
 }
