@@ -228,7 +228,13 @@ func (w *playlistWriter) appendSegment(segment *archive.Segment) {
 // isListedInPlaylist keeps one revision a second of a cue that has had many, such as an auction. The history has them all.
 func isListedInPlaylist(cue *media.Cue) bool {
 	const maxUnthinnedRevision = 100
-	return !cue.IsSuperseded() || cue.Revision%media.RevisionReserve <= maxUnthinnedRevision || cue.StartDate.Unix() != cue.EndDate.Unix()
+	// No cue has media.RevisionReserve revisions within minReserveDuration, so until then a higher number follows a new timeline.
+	const minReserveDuration = 6 * time.Minute
+	revisionCount := cue.Revision
+	if revisionCount > media.RevisionReserve && cue.StartDate.Sub(cue.FirstStartDate()) < minReserveDuration {
+		revisionCount %= media.RevisionReserve
+	}
+	return !cue.IsSuperseded() || revisionCount <= maxUnthinnedRevision || cue.StartDate.Unix() != cue.EndDate.Unix()
 }
 
 func (w *playlistWriter) appendTail(cues []media.Cue, isFinal bool) {
