@@ -12,4 +12,4 @@ In one run, all 351 parts of the other show were served, each within 0.4 s. Only
 **What remains.** A lowest rung is never shed. The large show's own parts are late, and so are other channels' upper rungs in its lane, which are shed. Its backlog grows until
 the link is closed as slow. A link that is narrower than the sum of the small rungs still delays them all.
 
-**Tests.** `TestLargeLowestRungLeavesTheLowestLaneToOtherChannels`, `TestLadderLanesFollowTheLowestBitrate` and `TestLowestLaneInUseHasNoLimit`.
+**Tests.** `TestLargeLowestRungLeavesTheLowestLaneToOtherChannels`, `TestLadderLanesFollowTheLowestBitrate` and `TestLowestLaneInUseHasNoLimit`. `TestPassThroughShowDoesNotBlockAFarLink` runs the programs; before the fix, 1 of its 100 parts was timely.
