@@ -107,7 +107,7 @@ func (d spoolDirectory) measureLimit(spooledSize int64) int64 {
 	return (d.measureFreeSize() + spooledSize) / d.defaultDivisor
 }
 
-// addOriginSpool makes an origin keep what no archiver has. config lacks only what the node itself supplies.
+// addOriginSpool makes an origin keep what no archiver has. config lacks only what the node itself supplies. The caller runs and closes it.
 func (n *Node) addOriginSpool(limitMiB uint32, config archiver.OriginSpoolConfig) (*archiver.OriginSpool, error) {
 	directory, err := openSpool(n.config.dataDirectory, limitMiB, 4)
 	if err != nil {
@@ -119,7 +119,6 @@ func (n *Node) addOriginSpool(limitMiB uint32, config archiver.OriginSpoolConfig
 	config.ListOrigins = func() []topology.Node { return n.directory.ListNodes(topology.RoleOrigin) }
 	spool := archiver.NewOriginSpool(n.ctx, config)
 	spool.RegisterServices(n.peerServer)
-	n.addTask(spool.Run)
 	n.localDrainSteps = append(n.localDrainSteps, spool.Drain)
 	return spool, nil
 }

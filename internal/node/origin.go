@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -91,11 +92,14 @@ func (r *originRole) setUp(node *Node) error {
 	tree.RegisterServices(node.peerServer)
 	broadcasts.RegisterServices(node.peerServer)
 	node.addTask(func(ctx context.Context) {
+		var spoolTask sync.WaitGroup
+		spoolTask.Go(func() { spool.Run(ctx) })
 		logs.Run(ctx, spool, func(writer *replication.Writer) {
 			spool.StartChannel(writer.WriterInfo)
 			broadcasts.StartBroadcast(writer)
 		})
-		spool.Flush(ctx)
+		spoolTask.Wait()
+		spool.Close(ctx)
 	})
 	node.statusSources = append(node.statusSources, logs, broadcasts)
 	node.drainSteps = append(node.drainSteps, func(ctx context.Context) {

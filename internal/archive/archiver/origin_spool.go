@@ -32,6 +32,8 @@ const (
 	maxOriginWriteCount = 2
 	// reportTimeout is the time without any report after which no archiver counts as connected.
 	reportTimeout = 3 * reportInterval
+	// finalCopyTimeout bounds the time that Close adds to an exit for its copies.
+	finalCopyTimeout = 2 * time.Second
 )
 
 // OriginSpoolConfig holds the dependencies of an OriginSpool. No function blocks.
@@ -187,14 +189,37 @@ func (s *OriginSpool) Run(ctx context.Context) {
 func (s *OriginSpool) Drain(ctx context.Context) {
 	waitUntil(ctx, func() bool { return !s.awaitsArchivers() })
 	s.Flush(ctx)
+	s.markAllUncopied()
+	waitUntil(ctx, func() bool { return s.findUncopiedChunk() == nil || s.copyFailureCount.Load() >= maxPeerCount })
+}
+
+// markAllUncopied is for an exit: the origins that had the other copies may have left.
+func (s *OriginSpool) markAllUncopied() {
 	s.mutex.Lock()
-	s.uncopied = nil // The origins that had the other copies may have left.
+	defer s.mutex.Unlock()
+	s.uncopied = nil
 	for _, queue := range s.queues {
 		s.uncopied = append(s.uncopied, queue.entries...)
 	}
 	s.copyFailureCount.Store(0)
+}
+
+// Close spools the records of the writers that outlasted Drain, copies them, and logs an error if this disk has the only copy of a
+// chunk. Call it after Run has returned and the last writer has stopped, when nothing else can add a chunk.
+func (s *OriginSpool) Close(ctx context.Context) {
+	if s.Flush(ctx); !s.IsDraining() {
+		s.markAllUncopied()
+	}
+	s.mutex.Lock()
+	s.reportedAt = time.Time{} // No archiver can collect any more.
 	s.mutex.Unlock()
-	waitUntil(ctx, func() bool { return s.findUncopiedChunk() == nil || s.copyFailureCount.Load() >= maxPeerCount })
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalCopyTimeout)
+	defer cancel()
+	for _, peer := range s.listPeers() {
+		if s.findUncopiedChunk() != nil && ctx.Err() == nil {
+			_ = s.copyToPeer(ctx, peer) // A chunk that no peer takes is reported below.
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.uncopied) > 0 {
@@ -212,7 +237,7 @@ func (s *OriginSpool) awaitsArchivers() bool {
 	return isPending && s.isArchiverConnected()
 }
 
-// Flush spools what is in memory of the channels whose writers have stopped. Call it when the last one has.
+// Flush spools what is in memory of the channels whose writers have stopped.
 func (s *OriginSpool) Flush(ctx context.Context) {
 	var tasks sync.WaitGroup
 	s.spoolDueSegments(ctx, &tasks, true)

@@ -48,7 +48,7 @@ type spool struct {
 
 func (s *spool) getSize() int64 { return s.mediaSize.Load() + s.headerSize.Load() }
 
-// reportRemainder is for the end of a drain.
+// reportRemainder is for a node's exit.
 func (s *spool) reportRemainder() {
 	s.logger.Error("the spool has media that no other node has taken: keep this node's data directory, and start the node again", "spool_bytes", s.getSize())
 }
