@@ -32,6 +32,8 @@ type channel struct {
 	closed       chan struct{}
 	// access belongs to the calls of trackDeletion.
 	access knownAccess
+	// isPublic reports that access is that of the current window, and has no restriction.
+	isPublic atomic.Bool
 }
 
 // rungRequest holds the arguments of fanout.View.RequestRungs, or without isLeased those of FetchPayload.

@@ -37,6 +37,9 @@ type knownAccess struct {
 
 // trackDeletion is called with each view of the channel.
 func (c *channel) trackDeletion(view fanout.View, table *deletedChannelTable) {
+	defer func() {
+		c.isPublic.Store(c.access.id != 0 && c.access.id == view.ChannelID && !c.access.requiresToken && !c.access.isTakenDown)
+	}()
 	if !view.IsDeleted && c.config.FindChannel != nil {
 		if entry := c.config.FindChannel(c.name); entry.Exists && entry.ID == view.ChannelID {
 			c.access = knownAccess{entry.ID, entry.Revision, entry.RequiresToken || c.config.TokenKeys != nil && !entry.IsPublic, entry.IsTakenDown}
@@ -97,6 +100,12 @@ func (t *deletedChannelTable) find(name string, entry CatalogEntry) *deletedChan
 
 // wasPublic reports that a request for a deleted channel's final playlist needs no token.
 func (e *Edge) wasPublic(name string, entry CatalogEntry) bool {
+	// The catalog can lose a channel before its end record arrives. trackDeletion fills the table before it clears isPublic.
+	if !entry.AbsentAt.IsZero() {
+		if served := e.channels.find(name); served != nil && served.isPublic.Load() {
+			return true
+		}
+	}
 	deleted := e.channels.deleted.find(name, entry)
 	return deleted != nil && !entry.Exists && !deleted.requiresToken
 }

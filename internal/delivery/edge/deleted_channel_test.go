@@ -111,3 +111,22 @@ func TestSuccessorWithTheSameIDEndsTheFinalPlaylist(t *testing.T) {
 		f.requireResponse(f.getConfirmed(prefix+playlistPath), absentChannelResponse)
 	})
 }
+
+func TestLastAccessRuleAppliesBeforeADeletedChannelsEndArrives(t *testing.T) {
+	for _, isPublic := range []bool{true, false} {
+		runWithCatalog(t, func(f *fixture, entry *CatalogEntry, _ string) {
+			entry.IsPublic = isPublic
+			f.confirm()
+			*entry = CatalogEntry{AbsentAt: time.Now()}
+			f.session = f.openSession()
+			if !isPublic {
+				require.Equal(f, http.StatusForbidden, f.getConfirmed(playlistPath).response().Status())
+				return
+			}
+			f.requirePlaylist(f.getConfirmed(playlistPath), "107.1")
+			f.update(func(view *fanout.View) { *view = fanout.View{IsAbsent: true} })
+			f.session = f.openSession()
+			require.Equal(f, http.StatusForbidden, f.getConfirmed(playlistPath).response().Status(), "as for any unknown name")
+		})
+	}
+}
