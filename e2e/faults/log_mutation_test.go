@@ -84,7 +84,7 @@ var logMutations = []struct {
 	{"commit without the region lease", "partlog/writer.go",
 		" || now >= w.findRegionLeaseEnd()", "", "one writer"},
 	{"skip the region's fence delay", "partlog/region_fence.go",
-		"now-grantedAt >= calculateFenceDelay(regionLeaseDuration)", "now > 0", "one writer|fresh barriers"},
+		"now-grantedAt >= calculateFenceDelay(regionLeaseDuration)", "now >= grantedAt", "one writer|fresh barriers"},
 	{"use a revoked region lease", "partlog/region_lease.go",
 		"a != nil && a.revokedEpoch < lease.Epoch", "a != nil", "one writer|fresh barriers"},
 	{"use the region lease of an earlier process", "partlog/region_lease.go",

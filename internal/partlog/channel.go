@@ -29,6 +29,8 @@ type channel struct {
 	// proposedAt is the time of this node's first proposal of proposedGeneration, the highest that it has proposed.
 	proposedGeneration uint64
 	proposedAt         time.Duration
+	// generationObservedAt is when this node first observed the state's generation.
+	generationObservedAt time.Duration
 	// writerSeenAt is the time of the last evidence that the state's writer is running.
 	writerSeenAt time.Duration
 	referredAt   time.Duration
@@ -156,7 +158,7 @@ func (c *channel) enterGeneration(previous State) {
 		n.observer.OnGenerationOpened(c.name, c.state, c.takeover.cause, c.takeover.finishTiming())
 	}
 	fencedDuration := c.takeover.measureFencedDuration()
-	c.takeover, c.finalReport, c.writerSeenAt = nil, nil, n.readClock()
+	c.takeover, c.finalReport, c.writerSeenAt, c.generationObservedAt = nil, nil, n.readClock(), n.readClock()
 	if c.state.WriterName() != previous.WriterName() {
 		c.regionHandover = regionHandover{}
 	}

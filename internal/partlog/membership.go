@@ -28,6 +28,8 @@ type Membership struct {
 	// Region is that of the members. It is empty in a cluster of one region.
 	Region      string      `json:"region,omitempty"`
 	RegionLease RegionLease `json:"region_lease,omitzero"`
+	// ProposedAt is the time on the writer's clock at which it proposed the generation, and 0 without regions. The earlier ones were sealed by then.
+	ProposedAt time.Duration `json:"proposed_at_nanoseconds,omitempty"`
 	// LeaseDuration is that of the open generation's writer.
 	LeaseDuration time.Duration `json:"lease_nanoseconds,omitempty"`
 	// FirstIndex is the index of the open generation's first record.

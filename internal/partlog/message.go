@@ -85,7 +85,7 @@ const (
 	TypeRegionLeaseRequest
 	TypeRegionLeaseGrant
 	// TypeFenceRequest asks the arbiter TargetBootID whether it hears Members, and if not to revoke the first one's epochs up to Index.
-	// TypeFenceReply echoes TargetBootID, and has StatusOK if all are silent, the highest revoked epoch in Index, and its GrantAge.
+	// TypeFenceReply echoes TargetBootID, and has StatusOK if all are silent, the highest revoked epoch in Index, and its GrantAge and GrantRequestedAt.
 	TypeFenceRequest
 	TypeFenceReply
 )
@@ -179,6 +179,8 @@ type Message struct {
 	// ReplyAddress is the sender's peer address, in TypePing. A node that has started without etcd knows no other.
 	ReplyAddress string
 	GrantAge     time.Duration
+	// GrantRequestedAt is the time on the writer's clock at which it requested that grant, or 0.
+	GrantRequestedAt time.Duration
 	// IsRegionUnfit reports, in TypeRegionLeaseGrant and TypeHandover, that the sender's region cannot carry a show.
 	IsRegionUnfit bool
 	// IsDiskLagging accompanies Health, and reports that one write of the sender's after another is slow.
@@ -223,6 +225,7 @@ func (m *Message) visitFields(f *codec.Fields) {
 	f.Bool(28, &m.IsDiskLagging)
 	f.Bool(35, &m.HasOwnRecords)
 	f.Duration(45, &m.MemberClock, time.Microsecond)
+	codec.Int(f, 46, &m.GrantRequestedAt)
 }
 
 func (m *Member) visitFields(f *codec.Fields) {

@@ -106,7 +106,7 @@ func NewNode(config Config) *Node {
 		peersByName:    map[string]*peer{},
 		peerClocks:     map[string]peerClock{},
 		processClocks:  map[uint64]clockSample{},
-		regionGrants:   regionGrants{grantedAt: map[string]time.Duration{}, revocations: map[Member]epochRevocation{}},
+		regionGrants:   regionGrants{lastGrants: map[string]regionGrant{}, revocations: map[Member]epochRevocation{}},
 		congestion:     congestion{progressAt: map[string]time.Duration{}},
 		fetcher:        fetcher{timedOutAt: map[string]time.Duration{}},
 	}

@@ -8,24 +8,33 @@ import (
 // A takeover that reaches no member asks the arbiters of the RegionLease. Each that hears no member either revokes the lease. Once
 // more than half have, the takeover waits until their last grants have expired, and starts a new timeline. That time has mostly passed already, and
 // nothing is written to etcd before, so the fence runs during etcd's election.
+//
+// A writer of an earlier generation may still run, with a RegionLease of its own. It commits nothing later than regionLeaseDuration after
+// its seal, so the takeover also waits until the generation is as old as an expired grant.
 
 // regionGrants is a node's side as an arbiter.
 type regionGrants struct {
-	// grantedAt holds the time of the last grant to each origin, by name.
-	grantedAt map[string]time.Duration
+	// lastGrants holds the last grant to each origin, by name.
+	lastGrants map[string]regionGrant
 	// revocations lasts as long as the process, because a writer can be cut off for any time. A later process is no arbiter of its leases.
 	revocations map[Member]epochRevocation
 }
 
+type regionGrant struct {
+	// requestedAt is on the clock of the process bootID.
+	bootID                 uint64
+	requestedAt, grantedAt time.Duration
+}
+
 type epochRevocation struct {
 	epoch uint64
-	// grantedAt is the time of the last grant that counts for epoch or a lower one.
-	grantedAt time.Duration
+	// grantedAt is the time of the last grant that counts for epoch or a lower one. requestedAt is its GrantRequestedAt.
+	grantedAt, requestedAt time.Duration
 }
 
 func (n *Node) handleRegionLeaseRequest(request *Message) {
 	if request.Status == StatusOK {
-		n.regionGrants.grantedAt[request.Sender.Name] = n.readClock()
+		n.regionGrants.lastGrants[request.Sender.Name] = regionGrant{request.Sender.BootID, request.Probe.SentAt, n.readClock()}
 	}
 	n.reply(request, &Message{
 		Type: TypeRegionLeaseGrant, Status: request.Status, Probe: request.Probe, TargetBootID: request.Sender.BootID,
@@ -36,16 +45,23 @@ func (n *Node) handleRegionLeaseRequest(request *Message) {
 func (n *Node) handleFenceRequest(request *Message) {
 	g, writer, heardAt := &n.regionGrants, request.Members[0], clockOffset
 	for _, member := range request.Members {
-		heardAt = max(heardAt, g.grantedAt[member.Name])
+		heardAt = max(heardAt, g.lastGrants[member.Name].grantedAt)
 	}
 	revocation, isSilent := g.revocations[writer], n.measureSilence(heardAt) >= regionSilenceTimeout
 	if request.TargetBootID != n.self.BootID { // The arbiter ended before this process started.
-		revocation = epochRevocation{request.Index, clockOffset}
+		revocation = epochRevocation{epoch: request.Index, grantedAt: clockOffset}
 	} else if isSilent && request.Index > revocation.epoch {
-		revocation = epochRevocation{request.Index, max(g.grantedAt[writer.Name], clockOffset)}
+		grant := g.lastGrants[writer.Name]
+		revocation = epochRevocation{epoch: request.Index, grantedAt: max(grant.grantedAt, clockOffset)}
+		if grant.bootID == writer.BootID {
+			revocation.requestedAt = grant.requestedAt
+		}
 		g.revocations[writer] = revocation
 	}
-	response := &Message{Type: TypeFenceReply, TargetBootID: request.TargetBootID, Index: revocation.epoch, GrantAge: n.readClock() - revocation.grantedAt}
+	response := &Message{
+		Type: TypeFenceReply, TargetBootID: request.TargetBootID, Index: revocation.epoch,
+		GrantAge: n.readClock() - revocation.grantedAt, GrantRequestedAt: revocation.requestedAt,
+	}
 	if !isSilent {
 		response.Status = StatusRefused
 	}
@@ -70,8 +86,8 @@ type fenceReport struct {
 	// heardAt is its arrival if the arbiter heard one, and otherwise 0.
 	heardAt      time.Duration
 	revokedEpoch uint64
-	// grantedAt is not before the last grant for revokedEpoch.
-	grantedAt time.Duration
+	// grantedAt is not before the last grant for revokedEpoch. requestedAt is its GrantRequestedAt.
+	grantedAt, requestedAt time.Duration
 }
 
 func (t *takeover) handleFenceReply(message *Message) {
@@ -84,7 +100,7 @@ func (t *takeover) handleFenceReply(message *Message) {
 		result.silentAt, result.heardAt = now, 0
 	}
 	if message.Index > result.revokedEpoch {
-		result.revokedEpoch, result.grantedAt = message.Index, now-message.GrantAge
+		result.revokedEpoch, result.grantedAt, result.requestedAt = message.Index, now-message.GrantAge, message.GrantRequestedAt
 	}
 	t.fenceReports[arbiter] = result
 }
@@ -102,7 +118,7 @@ func (t *takeover) areMembersSilent() bool {
 	return !t.reachesMember() && silentCount >= calculateRevocationQuorum(len(arbiters))
 }
 
-// findLastGrant returns a time after which the writer has had no quorum of grants, and never will.
+// findLastGrant returns a time after which the writer has had no quorum of grants, and never will. It is not before findSealTime.
 func (t *takeover) findLastGrant() (grantedAt time.Duration, isRevoked bool) {
 	lease := t.channel.state.RegionLease
 	var grantTimes []time.Duration
@@ -116,7 +132,19 @@ func (t *takeover) findLastGrant() (grantedAt time.Duration, isRevoked bool) {
 		return 0, false
 	}
 	slices.Sort(grantTimes)
-	return grantTimes[quorum-1], true
+	return max(grantTimes[quorum-1], t.findSealTime()), true
+}
+
+// findSealTime returns a time by which the earlier generations were sealed. A grant that the writer requested after its proposal gives
+// an earlier one than this node's first sight of the state, which may follow the region's loss.
+func (t *takeover) findSealTime() time.Duration {
+	state, sealedAt := &t.channel.state, t.channel.generationObservedAt
+	for _, arbiter := range state.RegionLease.Arbiters {
+		if result := t.fenceReports[arbiter]; result.revokedEpoch > 0 && result.requestedAt >= state.ProposedAt {
+			sealedAt = min(sealedAt, result.grantedAt)
+		}
+	}
+	return sealedAt
 }
 
 // advanceFence reports whether the generation may be abandoned without a report.

@@ -163,6 +163,16 @@ func (w *Writer) findRegionLeaseEnd() time.Duration {
 	return min(w.node.calculateLeaseEnd(w.channel.state.RegionLease), w.node.calculateLeaseEnd(w.getProposedLease()))
 }
 
+// mayBeFencedWithSuccessor reports whether a quorum, which has acknowledged the record at index, is not known to have been unsealed within
+// regionLeaseDuration. A later generation may then have been fenced, which revokes no lease of this writer. The next confirmed round ends that.
+func (w *Writer) mayBeFencedWithSuccessor(index uint64) bool {
+	if w.node.config.Self.Region == "" {
+		return false
+	}
+	confirmedAt := time.Duration(w.selectQuorumValue(func(f *follower) uint64 { return uint64(f.confirmed.SentAt) }))
+	return w.node.readClock() >= max(confirmedAt, w.queuedRecord(index).appendedAt)+regionLeaseDuration
+}
+
 func (n *Node) calculateLeaseEnd(lease RegionLease) time.Duration {
 	if len(lease.Arbiters) == 0 {
 		return n.readClock() + leaseDuration

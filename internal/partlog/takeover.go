@@ -311,6 +311,9 @@ func (t *takeover) openGeneration(closed State, needsTimeline bool) {
 	}
 	opened := closed.openGeneration(members, t.node.selectRequiredStore(members), t.node.selectArbiters(members, closed))
 	opened.Region, opened.RegionLease = t.node.config.Self.Region, t.node.selectRegionLease(t.findOwnLease())
+	if opened.ProposedAt = 0; opened.Region != "" {
+		opened.ProposedAt = t.node.readClock()
+	}
 	c.propose(opened)
 }
 

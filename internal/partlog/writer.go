@@ -225,7 +225,8 @@ func (w *Writer) commitRecords() {
 	if w.updateLeaseStart(); w.isFrozen() || now >= w.findLongLeaseEnd() || now >= w.findRegionLeaseEnd() {
 		return
 	}
-	for end := w.selectQuorumValue(func(f *follower) uint64 { return f.syncedCount }); w.committedCount < end; {
+	end := w.selectQuorumValue(func(f *follower) uint64 { return f.syncedCount })
+	for canCommit := w.committedCount < end && !w.mayBeFencedWithSuccessor(end-1); canCommit && w.committedCount < end; {
 		record := w.queuedRecord(w.committedCount)
 		w.committedCount++
 		w.lastCommitted, w.node.congestion.committedAt = &record.Header, now

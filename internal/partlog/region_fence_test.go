@@ -1,0 +1,49 @@
+package partlog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// The arbiter's last grant has expired when the takeover first reads the state.
+func TestFenceWaitsForFormerWritersUnlessAGrantFollowsTheProposal(t *testing.T) {
+	const proposedAt = 5 * time.Hour
+	writer := Member{Name: "origin-7", BootID: 2}
+	for name, test := range map[string]struct {
+		requester         Member
+		requestedAt       time.Duration
+		isExpiredAtOutset bool
+	}{
+		"grant after the proposal":    {writer, proposedAt + time.Millisecond, true},
+		"grant before the proposal":   {writer, proposedAt - time.Millisecond, false},
+		"grant to an earlier process": {Member{Name: writer.Name, BootID: 1}, proposedAt + time.Millisecond, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			environment := new(loopbackEnvironment)
+			n := buildRegionalNode(environment)
+			n.handleRegionLeaseRequest(&Message{Sender: test.requester, Probe: Probe{SentAt: test.requestedAt}})
+			environment.advance(n, 2*regionLeaseDuration)
+
+			c := n.channel("channel")
+			c.observeState(State{Membership: Membership{
+				Generation: 2, Members: []Member{writer}, ProposedAt: proposedAt, RegionLease: RegionLease{Epoch: 1, Arbiters: []Member{n.self}},
+			}}, 1)
+			fence := &takeover{channel: c, node: n}
+			n.handleFenceRequest(&Message{Sender: n.self, TargetBootID: n.self.BootID, Members: c.state.Members, Index: 1})
+			fence.handleFenceReply(environment.lastMessage)
+			assert.Equal(t, test.isExpiredAtOutset, fence.isRegionLeaseExpired())
+			environment.advance(n, calculateFenceDelay(regionLeaseDuration))
+			assert.True(t, fence.isRegionLeaseExpired())
+		})
+	}
+}
+
+// loopbackEnvironment keeps the last message that the node has sent.
+type loopbackEnvironment struct {
+	manualEnvironment
+	lastMessage *Message
+}
+
+func (e *loopbackEnvironment) Send(_ string, message *Message) { e.lastMessage = message }
