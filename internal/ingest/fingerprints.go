@@ -26,6 +26,8 @@ type fingerprinter struct {
 	// reorderDelay is the composition offset of the newest keyframe.
 	reorderDelay int64
 	samples      []frameSample
+	// catchUpMeter observes the published frames.
+	catchUpMeter media.CatchUpMeter
 }
 
 type frameSample struct {
@@ -78,8 +80,15 @@ func (f *fingerprinter) takeFingerprints(now time.Time) (fingerprints []native.F
 	return fingerprints
 }
 
-func (h *host) takeSignature() native.Signature {
+// takeSignature returns that of the batch which ends with newest.
+func (h *host) takeSignature(newest *media.Frame, startsSession bool) native.Signature {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return native.Signature{SourceDelay: h.classifier.SelectSourceDelay(), Lookahead: h.meter.lookahead(), Fingerprints: h.fingerprinter.takeFingerprints(time.Now())}
+	if startsSession {
+		h.fingerprinter.catchUpMeter.Rebase()
+	}
+	return native.Signature{
+		SourceDelay: h.classifier.SelectSourceDelay(), Lookahead: h.meter.lookahead(), Fingerprints: h.fingerprinter.takeFingerprints(time.Now()),
+		CatchUp: h.fingerprinter.catchUpMeter.Observe(newest.DecodeTime, newest.CaptureTime),
+	}
 }

@@ -64,7 +64,8 @@ type publishedStream struct {
 	mutex sync.Mutex
 	muxer muxer.Muxer
 	// publisher is nil until the first session starts.
-	publisher *native.Publisher
+	publisher        *native.Publisher
+	hasSessionOutput bool
 	// err is the first failure to multiplex or publish.
 	err error
 }
@@ -144,11 +145,12 @@ func (p *publishedStream) publishResult(ctx context.Context, operation func(now 
 	}
 	for _, output := range p.muxer.TakeOutputs() {
 		if p.err == nil && output.Format != nil {
-			p.err = p.startSession(ctx, *output.Format)
+			p.err, p.hasSessionOutput = p.startSession(ctx, *output.Format), false
 		} else if p.err == nil {
 			newest := &output.Frames[len(output.Frames)-1]
 			p.publisher.SetSourceDelay(media.SourceDelay{Duration: time.Since(newest.CaptureTime), IsMeasured: p.host.isSourceDelayMeasured()})
-			p.publisher.AddSignature(p.host.takeSignature())
+			p.publisher.AddSignature(p.host.takeSignature(newest, !p.hasSessionOutput))
+			p.hasSessionOutput = true
 			p.host.intervals.recordOutput()
 			p.err = p.publisher.WriteFrames(output.Frames...)
 		}

@@ -221,6 +221,7 @@ func (b *broadcast) addBatch(batch *native.Batch, now time.Time) error {
 	}
 	b.packager.SetSourceDelay(batch.SourceDelay, b.session.conn.Hello.HasDates)
 	b.session.history.addSignature(batch.Signature, now.Add(-batch.Age))
+	b.packager.SetCatchUp(b.session.history.newest.CatchUp)
 	b.packager.RecordBatch(batch.Frames, batch.Age, now)
 	if len(batch.Frames) > 0 {
 		b.health.recordFrames(size, now.Add(-min(batch.Age, native.MaxHoldDuration)))

@@ -100,11 +100,12 @@ func (b *broadcast) handleStandbyInput(input *encoderInput) {
 func (b *broadcast) alignStandby() {
 	standby, correction := &b.standby, time.Duration(0)
 	if !b.session.history.newest.SourceDelay.IsMeasured {
-		correction = b.packager.FindDelayCorrection(b.session.encoderID)
+		correction = b.packager.FindDelayCorrection(b.session.encoderID).Calculate(b.session.history.newest.CatchUp)
 	}
 	encoderID, transitDelay := standby.conn.Hello.EncoderID, min(standby.roundTrip, maxCaptureMargin)/2
-	standby.lag = measureLag(&b.session.history, &standby.history, correction, transitDelay, b.packager.FindStandbyLag(encoderID))
-	b.packager.SetStandbyLag(encoderID, standby.lag)
+	catchUp := standby.history.newest.CatchUp
+	standby.lag = measureLag(&b.session.history, &standby.history, correction, transitDelay, b.packager.FindStandbyLag(encoderID, catchUp))
+	b.packager.SetStandbyLag(encoderID, standby.lag, catchUp)
 }
 
 func (b *broadcast) describeActiveStream(now time.Time) activeStream {
@@ -145,8 +146,8 @@ func (b *broadcast) switchToStandby(entry uint64) {
 		date = date.Add(standby.offer.ConnectionAge - hello.ConnectionAge)
 	}
 	b.session.nextEntry = entry
-	b.packager.SetStandbyLag(0, 0)
-	b.packager.SetDelayCorrection(standby.selectDelayCorrection())
+	b.packager.SetStandbyLag(0, 0, 0)
+	b.packager.SetDelayCorrection(packager.DelayCorrection{Duration: standby.selectDelayCorrection(), CatchUp: standby.history.newest.CatchUp})
 	b.packager.RecordAcceptance(date, standby.roundTrip, now)
 	b.acceptEncoder(standby.conn, false)
 }

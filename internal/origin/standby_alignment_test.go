@@ -21,11 +21,16 @@ import (
 
 // startClocklessHost publishes as an ingest node does that gets each frame latency after its capture, and takes that for estimatedDelay.
 func (c *channel) startClocklessHost(isBackup bool, firstHash uint32, showStartTime time.Time, latency, estimatedDelay time.Duration) *liveHost {
+	return c.startQueuedHost(isBackup, firstHash, showStartTime, func(time.Duration) time.Duration { return latency }, estimatedDelay)
+}
+
+// startQueuedHost is startClocklessHost with a latency that falls with the time from the show's start to a frame's capture.
+func (c *channel) startQueuedHost(isBackup bool, firstHash uint32, showStartTime time.Time, getLatency func(time.Duration) time.Duration, estimatedDelay time.Duration) *liveHost {
 	h := &liveHost{host: &host{t: c.t, session: encoder.NewSession(c.name, rand.Uint64()|1, showStartTime)}}
 	config := native.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.Format(), SessionID: h.session.ID, IsBackup: isBackup, HasDates: true}
 	config.Format.Video, config.PeerDialer = config.Format.Video[:1], memnet.NewDialer(c.cluster.etcd.TLSConfig)
 	config.ListOrigins = c.cluster.listOrigins
-	time.Sleep(time.Until(showStartTime.Add(latency))) // An ingest node starts a session with its first frame.
+	time.Sleep(time.Until(showStartTime.Add(getLatency(0)))) // An ingest node starts a session with its first frame.
 	var err error
 	h.Publisher, err = native.NewPublisher(config)
 	require.NoError(c.t, err)
@@ -33,10 +38,15 @@ func (c *channel) startClocklessHost(isBackup bool, firstHash uint32, showStartT
 	delay := media.SourceDelay{Duration: estimatedDelay}
 	h.SetSourceDelay(delay)
 	metadatatest.RunInBackground(c.t, func(ctx context.Context) {
-		for ; wait.Sleep(ctx, time.Until(h.session.CaptureTime(h.nextIndex).Add(latency))); h.nextIndex++ {
+		var meter media.CatchUpMeter
+		for ; ; h.nextIndex++ {
+			if captureTime := h.session.CaptureTime(h.nextIndex); !wait.Sleep(ctx, time.Until(captureTime.Add(getLatency(captureTime.Sub(showStartTime))))) {
+				return
+			}
 			frame := h.session.BuildFrame(0, h.nextIndex)
 			frame.CaptureTime = time.Now().Add(-estimatedDelay)
-			h.AddSignature(native.Signature{SourceDelay: delay, Fingerprints: []native.Fingerprint{{Hash: firstHash + uint32(h.nextIndex), Age: estimatedDelay}}})
+			fingerprints := []native.Fingerprint{{Hash: firstHash + uint32(h.nextIndex), Age: estimatedDelay}}
+			h.AddSignature(native.Signature{SourceDelay: delay, CatchUp: meter.Observe(frame.DecodeTime, frame.CaptureTime), Fingerprints: fingerprints})
 			if h.WriteFrames(frame) != nil {
 				return
 			}
@@ -90,6 +100,31 @@ func TestSwitchRepeatsNoFrameAndKeepsTheDates(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestBackupThatCatchesUpKeepsTheDates(t *testing.T) {
+	// The backup's queue of 2 s drains at once. The primary's last frame is that of 8.6 s.
+	for _, drainTime := range []time.Duration{6500 * time.Millisecond, 8500 * time.Millisecond, 10500 * time.Millisecond, 13500 * time.Millisecond, 17500 * time.Millisecond} {
+		t.Run(drainTime.String(), func(t *testing.T) {
+			t.Parallel()
+			memnet.RunTest(t, func(t *testing.T) {
+				const latency = 800 * time.Millisecond
+				channel, startTime := startCluster(t).createChannel(t), time.Now()
+				primary := channel.startClocklessHost(false, 0, startTime, latency, latency)
+				channel.startQueuedHost(true, 0, startTime, func(elapsed time.Duration) time.Duration {
+					return latency + min(max(drainTime-elapsed, 0), 2*time.Second)
+				}, media.AssumedSourceDelay)
+				time.Sleep(time.Until(startTime.Add(8600*time.Millisecond + latency)))
+				primary.Abort()
+				time.Sleep(6 * time.Second)
+				channel.cluster.findNode(channel.readState().WriterName()).stop()
+				time.Sleep(7 * time.Second)
+				channel.requireAlignedSwitch(startTime)
+				records := channel.listRecords()
+				require.InDelta(t, latency, records[len(records)-1].SourceDelay, float64(100*time.Millisecond))
+			})
+		})
 	}
 }
 

@@ -39,7 +39,12 @@ func (h *fingerprintHistory) addSignature(signature native.Signature, referenceT
 	if signature.IsEmpty() {
 		return
 	}
-	h.newest = native.Signature{SourceDelay: signature.SourceDelay, Lookahead: signature.Lookahead}
+	if change := signature.CatchUp - h.newest.CatchUp; change != 0 {
+		for index := range h.fingerprints {
+			h.fingerprints[index].captureTime = h.fingerprints[index].captureTime.Add(-change)
+		}
+	}
+	h.newest = native.Signature{SourceDelay: signature.SourceDelay, Lookahead: signature.Lookahead, CatchUp: signature.CatchUp}
 	for _, fingerprint := range signature.Fingerprints {
 		h.fingerprints = append(h.fingerprints, datedFingerprint{fingerprint.Hash, referenceTime.Add(-fingerprint.Age)})
 	}

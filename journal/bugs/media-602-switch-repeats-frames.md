@@ -32,3 +32,18 @@ The sizes of coded frames are the only signal without that, and follow rate cont
 
 **Tests.** `TestSwitchRepeatsNoFrameAndKeepsTheDates`, `TestLagIsMeasuredFromFramesThatOccurOnce`, `TestFingerprintsIgnoreTheContainer`, `TestServiceProviderNamesTheEncoder`,
 `TestSwitchDelayDependsOnBothStreams`. `TestKnownIssueSwitchBetweenUnrelatedEncodersRepeatsFrames` shows what is open.
+
+## Regression: a backup that catches up kept its correction
+
+**Found by** an independent test of the fix. A backup whose uplink was 3 s behind from its first frame had dates 3 s too early once it caught up, and one that caught up just before the switch had an obsolete lag.
+
+**Cause.** The lag includes a queue that the ingest node cannot detect. When that drains, the node moves the dates earlier, so the writer subtracted the queue a second time.
+
+**Fix.** Each signature carries the sum of those moves, without drift (`media.CatchUpMeter`). The writer applies its increase to the stored fingerprints, and subtracts it from the lag and from a positive correction, down to 0.
+A standby applies it to the keyframes that it offers. Records carry the sum at which the lag and the correction were measured.
+
+**Rejected.** Letting the correction expire loses an unknown lookahead, which is permanent. Watching the dates at the writer misses a queue that drains between the primary's last frame and the switch.
+
+**Cost.** Up to 100 ms of a drained queue is taken for drift, and up to 400 ms if the dates had risen by that much.
+
+**Tests.** `TestBackupThatCatchesUpKeepsTheDates`, `TestCatchUpExcludesDriftAndQueuesThatTheClockHasDetected`.

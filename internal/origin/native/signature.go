@@ -18,6 +18,8 @@ type Signature struct {
 	SourceDelay media.SourceDelay
 	// Lookahead is the duration of video that the host's encoder declares to hold, whether or not SourceDelay includes it.
 	Lookahead time.Duration
+	// CatchUp is the result of the stream's media.CatchUpMeter. An earlier Signature's dates are too late by its increase since then.
+	CatchUp time.Duration
 	// Fingerprints holds those that no earlier Signature had.
 	Fingerprints []Fingerprint
 }
@@ -31,7 +33,7 @@ type Fingerprint struct {
 
 // IsEmpty reports whether s is the zero value.
 func (s *Signature) IsEmpty() bool {
-	return s.SourceDelay == media.SourceDelay{} && s.Lookahead == 0 && len(s.Fingerprints) == 0
+	return s.SourceDelay == media.SourceDelay{} && s.Lookahead == 0 && s.CatchUp == 0 && len(s.Fingerprints) == 0
 }
 
 func (s *Signature) visitFields(f *codec.Fields) {
@@ -42,6 +44,7 @@ func (s *Signature) visitFields(f *codec.Fields) {
 		codec.Uint(f, 1, &fingerprint.Hash)
 		f.Duration(2, &fingerprint.Age, time.Millisecond)
 	})
+	f.Duration(5, &s.CatchUp, time.Millisecond)
 	if f.IsDecoding() && len(s.Fingerprints) > MaxFingerprintCount {
 		f.Fail("signature has %d fingerprints, limit %d", len(s.Fingerprints), MaxFingerprintCount)
 	}
@@ -55,7 +58,8 @@ type pendingSignature struct {
 }
 
 func (p *pendingSignature) add(next Signature, now time.Time) {
-	fingerprints := slices.Concat(p.take(now).Fingerprints, next.Fingerprints)
+	fingerprints := slices.Concat(p.take(now.Add(next.CatchUp-p.signature.CatchUp)).Fingerprints, next.Fingerprints)
+	p.referenceTime = now
 	p.signature = next
 	p.signature.Fingerprints = fingerprints[max(len(fingerprints)-MaxFingerprintCount, 0):]
 }

@@ -112,8 +112,8 @@ func (s *standbyState) recordBatch(batch *Batch, now time.Time) {
 	s.videoTime = now
 }
 
-// listKeyframes returns the newest keyframes that no writer has been sent.
-func (b *backlog) listKeyframes(now time.Time) (keyframes []OfferedKeyframe) {
+// listKeyframes returns the newest keyframes that no writer has been sent. Their ages agree with a Signature that has catchUp.
+func (b *backlog) listKeyframes(now time.Time, catchUp time.Duration) (keyframes []OfferedKeyframe) {
 	leadIndex := 0
 	for index := range b.batches {
 		queued := &b.batches[index]
@@ -128,6 +128,7 @@ func (b *backlog) listKeyframes(now time.Time) (keyframes []OfferedKeyframe) {
 		if sourceDelay < -keyframeLeadTime || sourceDelay > maxMeasuredDelay {
 			sourceDelay = cmp.Or(queued.SourceDelay.Duration, media.AssumedSourceDelay)
 		}
+		sourceDelay += max(catchUp-queued.Signature.CatchUp, 0)
 		keyframes = append(keyframes, OfferedKeyframe{Entry: b.batches[leadIndex].FirstEntry, Age: now.Sub(queued.writeTime) + sourceDelay})
 	}
 	return keyframes[max(len(keyframes)-maxOfferedKeyframeCount, 0):]
@@ -237,7 +238,8 @@ func (p *Publisher) sendOffer() {
 		p.isFinishSent = true
 		_ = s.conn.Send(typeFinish, p.finishBody)
 	default:
-		offer := Offer{Keyframes: p.backlog.listKeyframes(now), VideoAge: min(now.Sub(s.videoTime), time.Hour), Signature: s.signature.take(now)}
+		offer := Offer{VideoAge: min(now.Sub(s.videoTime), time.Hour), Signature: s.signature.take(now)}
+		offer.Keyframes = p.backlog.listKeyframes(now, offer.Signature.CatchUp)
 		offer.IsSteady = offer.VideoAge < minStallDuration && now.Sub(s.stallEndTime) >= steadyDuration
 		if !p.config.OpenTime.IsZero() {
 			offer.ConnectionAge = now.Sub(p.config.OpenTime)

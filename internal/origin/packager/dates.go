@@ -17,11 +17,11 @@ const maxTransitDelay = 10 * time.Second
 // frameDates holds what a session knows about the dates of its frames.
 type frameDates struct {
 	// hasDates reports that an ingest node has dated the frames. A native encoder's are dated here, by clock.
-	hasDates      bool
-	clock         media.CaptureClock
-	declaredDelay media.SourceDelay
-	// delayCorrection aligns an ingest node's estimated dates with those of the encoder that the session has replaced.
-	delayCorrection time.Duration
+	hasDates        bool
+	clock           media.CaptureClock
+	declaredDelay   media.SourceDelay
+	delayCorrection DelayCorrection
+	catchUp         time.Duration
 	// sourceDelay is that of the newest video frame, with its time in the host's queue.
 	sourceDelay media.SourceDelay
 	// dateOffset is how far the clock of the dates is ahead of this node's.

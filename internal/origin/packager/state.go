@@ -35,7 +35,7 @@ type resumeState struct {
 	shift                                                time.Duration
 	recordedClock                                        recordedClock
 	restatementMask                                      uint64
-	delayCorrection                                      time.Duration
+	delayCorrection                                      DelayCorrection
 	standbyLag                                           standbyLag
 }
 
@@ -70,9 +70,11 @@ func (s *resumeState) visitFields(f *codec.Fields) {
 	f.Duration(22, &s.shift, time.Millisecond)
 	f.Message(23, s.recordedClock.visitFields)
 	codec.Uint(f, 24, &s.restatementMask)
-	f.Duration(25, &s.delayCorrection, time.Millisecond)
+	f.Duration(25, &s.delayCorrection.Duration, time.Millisecond)
 	codec.Uint(f, 26, &s.standbyLag.encoderID)
 	f.Duration(27, &s.standbyLag.duration, time.Millisecond)
+	f.Duration(28, &s.delayCorrection.CatchUp, time.Millisecond)
+	f.Duration(29, &s.standbyLag.catchUp, time.Millisecond)
 }
 
 func (r *rendition) visitFields(f *codec.Fields) {

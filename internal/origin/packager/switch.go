@@ -6,7 +6,20 @@ import "time"
 // can fail together with the encoder on the air, and its successor then has nothing to measure it from.
 type standbyLag struct {
 	encoderID uint64
-	duration  time.Duration
+	// duration was measured when the encoder's native.Signature had catchUp.
+	duration, catchUp time.Duration
+}
+
+// DelayCorrection aligns an ingest node's estimated dates with those of the encoder that its stream has replaced.
+type DelayCorrection struct {
+	// Duration was measured when the stream's native.Signature had CatchUp.
+	Duration, CatchUp time.Duration
+}
+
+// Calculate returns the correction for a frame whose signature has catchUp. Duration may include a queue, which the ingest node removes
+// from the dates when it drains.
+func (c DelayCorrection) Calculate(catchUp time.Duration) time.Duration {
+	return max(c.Duration+c.CatchUp-catchUp, min(c.Duration, 0))
 }
 
 // GetPublishedTime returns the capture time, on this node's clock, that the first frame of another encoder must not precede. It
@@ -19,12 +32,12 @@ func (p *Packager) GetPublishedTime() time.Time {
 }
 
 // SetStandbyLag sets the standbyLag of the next records.
-func (p *Packager) SetStandbyLag(encoderID uint64, lag time.Duration) {
-	p.standbyLag = standbyLag{encoderID, lag}
+func (p *Packager) SetStandbyLag(encoderID uint64, lag, catchUp time.Duration) {
+	p.standbyLag = standbyLag{encoderID, lag, catchUp}
 }
 
-// FindStandbyLag returns the newest lag that this or an earlier writer has set for encoderID, or 0.
-func (p *Packager) FindStandbyLag(encoderID uint64) time.Duration {
+// FindStandbyLag returns the newest lag that this or an earlier writer has set for encoderID, less what that has caught up since, or 0.
+func (p *Packager) FindStandbyLag(encoderID uint64, catchUp time.Duration) time.Duration {
 	lag := p.standbyLag
 	if lag.duration == 0 {
 		if lost := p.loadLostState(); lost != nil {
@@ -34,22 +47,25 @@ func (p *Packager) FindStandbyLag(encoderID uint64) time.Duration {
 	if lag.encoderID != encoderID {
 		return 0
 	}
-	return lag.duration
+	return DelayCorrection{lag.duration, lag.catchUp}.Calculate(catchUp)
 }
 
 // SetDelayCorrection adds correction to the estimated source delay of the current session, before its first frame.
-func (p *Packager) SetDelayCorrection(correction time.Duration) {
+func (p *Packager) SetDelayCorrection(correction DelayCorrection) {
 	p.session.delayCorrection = correction
 }
 
+// SetCatchUp takes the native.Signature.CatchUp of the current session's next frames.
+func (p *Packager) SetCatchUp(catchUp time.Duration) { p.session.catchUp = catchUp }
+
 // FindDelayCorrection returns the correction of the newest session, also of a lost timeline, if that was encoderID's. It is 0 otherwise.
-func (p *Packager) FindDelayCorrection(encoderID uint64) time.Duration {
+func (p *Packager) FindDelayCorrection(encoderID uint64) DelayCorrection {
 	newest := p.session
 	if lost := p.loadLostState(); lost != nil && (newest == nil || newest.encoderID != encoderID) {
 		newest = lost.session
 	}
 	if newest == nil || newest.encoderID != encoderID {
-		return 0
+		return DelayCorrection{}
 	}
 	return newest.delayCorrection
 }
@@ -59,5 +75,5 @@ func (d *frameDates) getAppliedCorrection() time.Duration {
 	if d.declaredDelay.IsMeasured {
 		return 0
 	}
-	return d.delayCorrection
+	return d.delayCorrection.Calculate(d.catchUp)
 }
