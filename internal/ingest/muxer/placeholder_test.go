@@ -97,3 +97,16 @@ func TestStillThatNobodyCanJoinBecomesAPlaceholderInAnotherChromaFormat(t *testi
 	require.EqualValues(t, 2, p.lastRecord().DiscontinuityCount)
 	require.Contains(t, p.repairCause, "viewers can join only at a keyframe")
 }
+
+func TestStillThatNobodyCanJoinBecomesAGapIfItsSPSAllowsNoGrayPicture(t *testing.T) {
+	t.Parallel()
+	format := buildFormat(0, 1)
+	// These parameter sets describe 128x80 in 4:4:4, with separate color planes.
+	format.Video = []media.VideoTrack{{SPS: []byte("\x67\xf4\x00\x0a\x93\x96\x82\x0b\x90"), PPS: []byte("\x68\xce\x0f\xc8")}}
+	messages := editMessages(buildMessages(1, 30*second), setFormat(format), applyToVideo(applyBetween(2.5, 25, removeMessage)))
+	p, err := runPipeline(t, messages)
+	require.NoError(t, err)
+	require.Zero(t, p.checkMarks(messages))
+	require.InDelta(t, 21, p.countGaps(), 1) // Separate color planes allow no skip picture either, so the whole still is lost.
+	require.Contains(t, p.repairCause, "a picture that cannot be repeated")
+}
