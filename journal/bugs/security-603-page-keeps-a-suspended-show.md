@@ -16,3 +16,17 @@ answers would blank every paused page in a tunnel. Checks during every silence w
 A viewer who reaches no server keeps the picture. A token that expires in a pause now ends that pause.
 
 **Tests.** `TestTakedownClearsAReplay`, `TestWatchPageStates/paused_takedown` and `/thumbnail_takedown`, `access-monitor.test.ts`, and `TestAccessCheckNeedsARecentCatalog`. `TestModerationTakesEffectInTime` times a paused page.
+
+## Follow-up: takedowns while the router is down
+
+**Found by** an independent test of the fix.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A replay played on | It took no edge's 403 as final, and then had no edge left to ask | A 403 with `Vaselka-Reason` is final, and the edge that failed last is still asked |
+| Paused and replaying pages on a CDN kept the picture | They asked no CDN | They ask the CDN too. Only a 403 with a reason counts, because the CDN's own may mean an expired signature |
+| A paused page kept a deleted channel | An edge answered `authorize` with 204 | It answers 404 `no-such-channel`, except to a cache that verifies tokens, which needs the last playlist |
+
+**Open.** Without a router, a page that knows only a CDN cannot tell a channel that was made private from an expired signature. A live page whose only edge hangs checks only when its playlist request fails, after about 3 s.
+
+**Tests.** `recording.test.ts`, `access-monitor.test.ts` and `TestAccessCheckReportsADeletedChannel`.

@@ -4,7 +4,7 @@ const checkIntervalMs = 1000;
 const checkTimeoutMs = 5000;
 
 export interface AccessObserver {
-  /** Returns the `authorize` resource of the router, and optionally that of an edge. */
+  /** Returns the `authorize` resource of the router, and then those of the known edges and CDNs. */
   listCheckURLs(): string[];
   sendCheck(url: string, signal: AbortSignal): Promise<Response>;
   handleRefusal(status: number, message: string): void;
@@ -15,6 +15,9 @@ export function isAccessRefusal({ status, headers }: Response): boolean {
   return status === 403 || (status === 404 && headers.get("Vaselka-Reason") === "no-such-channel");
 }
 
+/** It matches the URLs of a CDN. */
+export const cdnPathPattern = /\/cdn\/(private|\d+)\//;
+
 export class AccessMonitor {
   #observer;
   /** It increases whenever the answers to earlier checks become obsolete. */
@@ -24,7 +27,7 @@ export class AccessMonitor {
   #answerTime = 0;
   #pendingPlaylistCount = 0;
   #hasPlaylistFailed = false;
-  /** The router has not answered the previous check yet, so this one goes to an edge too. */
+  /** The router has not answered the previous check yet, so this one goes to the edges too. */
   #isRouterLate = false;
 
   constructor(observer: AccessObserver) {
@@ -57,15 +60,15 @@ export class AccessMonitor {
   update(): void {
     const now = performance.now();
     if (now < Math.max(this.#checkTime, this.#answerTime) + checkIntervalMs || (this.#pendingPlaylistCount && !this.#hasPlaylistFailed)) return;
-    const [routerURL, edgeURL] = this.#observer.listCheckURLs();
+    const [routerURL, ...edgeURLs] = this.#observer.listCheckURLs();
     const generation = this.#generation;
-    const checkEdge = () => edgeURL && this.#checkServer(edgeURL, generation);
+    const checkEdges = () => edgeURLs.forEach((url) => void this.#checkServer(url, generation));
     const isRouterLate = this.#isRouterLate;
     [this.#checkTime, this.#isRouterLate] = [now, true];
-    if (isRouterLate) void checkEdge();
+    if (isRouterLate) checkEdges();
     void this.#checkServer(routerURL, generation).then((isDecided) => {
       this.#isRouterLate = !isDecided;
-      if (!isDecided && !isRouterLate) void checkEdge();
+      if (!isDecided && !isRouterLate) checkEdges();
     });
   }
 
@@ -74,7 +77,8 @@ export class AccessMonitor {
     try {
       const response = await this.#observer.sendCheck(url, AbortSignal.timeout(checkTimeoutMs));
       const message = (await response.text()).trim();
-      if (!isAccessRefusal(response)) return response.ok;
+      // A CDN's own 403, as for an expired signature, has no reason.
+      if (!isAccessRefusal(response) || (cdnPathPattern.test(url) && !response.headers.has("Vaselka-Reason"))) return response.ok;
       if (generation === this.#generation) this.#observer.handleRefusal(response.status, message);
       return true;
     } catch {

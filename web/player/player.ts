@@ -1,4 +1,4 @@
-import { AccessMonitor, isAccessRefusal } from "./access-monitor.js";
+import { AccessMonitor, cdnPathPattern, isAccessRefusal } from "./access-monitor.js";
 import { Activity } from "./activity.js";
 import { isCDNPath } from "./core/pathway.js";
 import { deadlineMs, selectCues, type Cue, type PastCue } from "./cues.js";
@@ -33,12 +33,20 @@ const minStallMs = 200;
 /** It matches the last /live/{channel}/ or /replay/{channel}/ of a path, with the token before it. */
 const channelPathPattern = /(?:\/t\/[^/]+)?((?:\/long-hold)?\/(?:live|replay)\/([^/?]+)\/)(?![^?]*\/(?:live|replay)\/)/;
 
-const cdnPathPattern = /\/cdn\/(private|\d+)\//;
+/** It matches the query parameters that belong to one playlist request. */
+const playlistParameterPattern = /^(_HLS_|CMCD=|report=)/;
 
 /** Splits a URL below a channel's directory into its origin with any proxy's prefix, and that directory's path with the token. */
 function splitChannelURL(url: string): [baseURL: string, channelPath: string] {
   const { index, 0: channelPath } = channelPathPattern.exec(url)!;
   return [url.slice(0, index), channelPath];
+}
+
+/** Returns the `authorize` resource in the directory of a CDN's playlist, with the query's signature. */
+function buildCDNCheckURL(playlistURL: string): string {
+  const url = new URL("authorize", playlistURL);
+  url.search = new URL(playlistURL).search.slice(1).split("&").filter((parameter) => !playlistParameterPattern.test(parameter)).join("&");
+  return url.href;
 }
 
 function removeToken(url: string): string {
@@ -71,6 +79,8 @@ export abstract class PlayerBase extends EventTarget {
   #accessMonitor;
   /** The origin and path prefix of an edge, other than a CDN, that has served the current channel, or "". */
   #edgeBaseURL = "";
+  /** The newest playlist of the current channel that a CDN has served, or "". */
+  #cdnPlaylistURL = "";
   #lifetime = new AbortController();
   #offerDates = new Map<string, number>();
   #url = "";
@@ -135,7 +145,7 @@ export abstract class PlayerBase extends EventTarget {
 
   /** Plays the multivariant playlist at url, in place of the current channel. */
   load(url: string): void {
-    [this.#url, this.#nextURL, this.#tokenPrefix, this.#edgeBaseURL, this.#refusalCount] = [resolveURL(url), "", "", "", 0];
+    [this.#url, this.#nextURL, this.#tokenPrefix, this.#edgeBaseURL, this.#cdnPlaylistURL, this.#refusalCount] = [resolveURL(url), "", "", "", "", 0];
     this.#pendingSeek.abort();
     this.#abortRecordingLookups();
     this.#clearPicture("connecting");
@@ -264,10 +274,14 @@ export abstract class PlayerBase extends EventTarget {
   /** A moderator's token is accepted only below /replay/. */
   #listCheckURLs(): string[] {
     const [routerBaseURL, channelPath] = splitChannelURL(this.#url);
-    const replayDirectory = this.#isReplay() ? this.#replay!.recording.directory : "";
-    const edgeBaseURL = replayDirectory && !cdnPathPattern.test(replayDirectory) ? splitChannelURL(replayDirectory)[0] : this.#edgeBaseURL;
+    const directories = this.#isReplay() ? this.#replay!.recording.knownDirectories : [];
+    const edgeDirectory = directories.find((directory) => !cdnPathPattern.test(directory));
+    const cdnDirectory = directories.find((directory) => cdnPathPattern.test(directory));
+    const edgeBaseURL = edgeDirectory ? splitChannelURL(edgeDirectory)[0] : this.#edgeBaseURL;
+    // A recording's directory is one level below its channel's.
+    const cdnURL = cdnDirectory ? new URL("../authorize", cdnDirectory).href : this.#cdnPlaylistURL && buildCDNCheckURL(this.#cdnPlaylistURL);
     const path = this.#isReplay() ? channelPath.replace(/\/live(\/[^/]+\/)$/, "/replay$1") : channelPath;
-    return [routerBaseURL, edgeBaseURL].filter(Boolean).map((baseURL) => `${baseURL}${path}authorize`);
+    return [`${routerBaseURL}${path}authorize`, edgeBaseURL && `${edgeBaseURL}${path}authorize`, cdnURL].filter(Boolean);
   }
 
   /** Removes everything of the show, and keeps asking, because a channel may be restored or become public. */
@@ -316,7 +330,8 @@ export abstract class PlayerBase extends EventTarget {
     const response = await this.#accessMonitor.observePlaylist(request, signal);
     if (response.status === 200) this.#hasBroadcast = true;
     if (!signal.aborted && !url.includes("/index.m3u8")) {
-      if (response.ok && !isCDNPath(url)) [this.#edgeBaseURL] = splitChannelURL(url);
+      if (response.ok && isCDNPath(url)) this.#cdnPlaylistURL = url;
+      else if (response.ok) [this.#edgeBaseURL] = splitChannelURL(url);
       this.#followStream(new URL(url).searchParams.get("stream") ?? "");
     }
     // A 403 without a reason may come from one edge's wrong clock or missing key. The core then tries the backup, and the access monitor the router.

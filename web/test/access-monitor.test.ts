@@ -45,3 +45,16 @@ test("a player that waits for a playlist sends no check, and one whose playlist 
   await runUntil(5100);
   assert.deepEqual(checks, ["router"]);
 });
+
+for (const [reason, expectedCount] of [["channel-suspended", 1], ["", 0]] as const) {
+  test(`without a router and an edge, a CDN's 403 with the reason "${reason}" causes ${expectedCount} refusals`, async (context) => {
+    context.mock.method(performance, "now", () => 1000);
+    const [cdnURL, handleRefusal] = ["https://cache/cdn/7/live/shop/authorize", context.mock.fn()];
+    const response = new Response(null, { status: 403, headers: reason ? { "Vaselka-Reason": reason } : {} });
+    new AccessMonitor({
+      listCheckURLs: () => ["router", "edge", cdnURL], sendCheck: async (url) => (url === cdnURL ? response : Promise.reject(new TypeError())), handleRefusal,
+    }).update();
+    await setImmediate();
+    assert.equal(handleRefusal.mock.callCount(), expectedCount);
+  });
+}

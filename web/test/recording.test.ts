@@ -62,7 +62,7 @@ test("the seek bar draws at most 400 markers, and omits only those that are next
   assert.deepEqual(selectDates([5000, 6000, 15_000, 4_000_000]), [5000, 15_000, 4_000_000]);
 });
 
-test("a 403 is final only from the router", async (context) => {
+test("a 403 without a reason is final only from the router", async (context) => {
   let routerRequestCount = 0;
   context.mock.method(globalThis, "fetch", async (url: string) => {
     if (!url.startsWith("https://router/")) return url.includes("/signature-2/") && routerRequestCount < 3 ? new Response("{}") : new Response("", { status: 403 });
@@ -75,3 +75,19 @@ test("a 403 is final only from the router", async (context) => {
   routerRequestCount++;
   await assert.rejects(recording.fetchOverview(signal), RefusalError);
 });
+
+for (const reason of ["channel-suspended", ""]) {
+  test(`without a router, an edge's 403 with the reason "${reason}" ${reason ? "is final" : "leaves an edge for the access check"}`, async (context) => {
+    const [directory, session] = ["https://edge/replay/shop/a1/", new AbortController()];
+    let routerRequestCount = 0;
+    context.mock.method(globalThis, "fetch", async (url: string) => {
+      if (url.startsWith(directory)) return new Response("", { status: 403, headers: reason ? { "Vaselka-Reason": reason } : {} });
+      if (routerRequestCount++) session.abort();
+      session.signal.throwIfAborted();
+      return new Response(`#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n${directory}240p.m3u8\n`);
+    });
+    const recording = new Recording({ liveURL: "https://router/live/shop/index.m3u8", applyToken: String, getCredentials: () => "omit", server: "" });
+    await assert.rejects(recording.fetchOverview(session.signal), reason ? RefusalError : { name: "AbortError" });
+    assert.deepEqual(recording.knownDirectories, [directory]);
+  });
+}

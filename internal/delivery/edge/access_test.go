@@ -121,7 +121,9 @@ func TestCacheKeyIsStableOnlyWhileTheChannelIsKnownToExist(t *testing.T) {
 	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, prefix string) {
 		confirmedAt := time.Now()
 		f.edge.channels.config.GetCatalogConfirmationTime = func() time.Time { return confirmedAt }
-		authorize := func() *httpserver.Response { return f.get(prefix + "/live/shoes/authorize").response() }
+		authorize := func() *httpserver.Response {
+			return f.get(prefix+"/live/shoes/authorize", sendVerifierSecret(firstSecret)).response()
+		}
 		require.Equal(f, buildAuthorization("1"), authorize())
 		time.Sleep(2010 * time.Millisecond)
 		require.Equal(f, buildAuthorization(fmt.Sprint("1-", time.Now().Unix())), authorize())

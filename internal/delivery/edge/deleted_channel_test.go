@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 )
@@ -37,6 +38,14 @@ func (f *fixture) requireFinalPlaylist(stream *fakeStream) *hls.MediaPlaylist {
 	require.True(f, playlist.Segments[0].IsGap)
 	require.NotContains(f, stream.body(), "secret-deal")
 	return playlist
+}
+
+func TestAccessCheckReportsADeletedChannel(t *testing.T) {
+	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, prefix string) {
+		require.Equal(f, http.StatusNoContent, f.get(prefix+"/live/shoes/authorize").response().Status())
+		f.deleteChannel(entry)
+		f.requireResponse(f.get(prefix+"/live/shoes/authorize"), frontend.NoSuchChannelResponse)
+	})
 }
 
 func TestPlaylistOfADeletedChannelEndsWithoutItsMedia(t *testing.T) {

@@ -106,6 +106,10 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		return refusal
 	}
 	if resourceName == authorizationName {
+		// A cache that verifies tokens must still fetch a deleted channel's last playlist.
+		if !entry.AbsentAt.IsZero() && request.VerifierSecret == "" {
+			return frontend.NoSuchChannelResponse
+		}
 		return s.describeAuthorization(entry, request.LatestArrival)
 	}
 	if target.IsReplay {

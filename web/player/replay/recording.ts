@@ -57,7 +57,7 @@ export interface RecordingSource {
 /** A server's answer that another attempt would not change. */
 export class RefusalError extends Error {}
 
-/** It is final only from a router. A CDN's signature may have expired, and one edge may have a wrong clock. */
+/** A 403 without a reason. It is final only from a router. A CDN's signature may have expired, and one edge may have a wrong clock. */
 class AccessError extends RefusalError {}
 
 /** A request fails once it has had no bytes for this time. It exceeds the 2 s for which a busy edge queues a request. */
@@ -80,7 +80,7 @@ async function fetchBody(url: string, signal: AbortSignal, handleChunk: (chunk: 
   signal.addEventListener("abort", abortRequest);
   try {
     const response = await fetch(url, { ...options, referrerPolicy: "no-referrer", signal: request.signal });
-    if (!response.ok) throw new (response.status === 403 ? AccessError : response.status < 500 ? RefusalError : Error)((await response.text()).trim());
+    if (!response.ok) throw new (response.status === 403 && !response.headers.has("Vaselka-Reason") ? AccessError : response.status < 500 ? RefusalError : Error)((await response.text()).trim());
     for (const reader = response.body!.getReader(); ;) {
       const { value } = await reader.read();
       signal.throwIfAborted();
@@ -109,6 +109,8 @@ export class Recording {
   broadcastID: string;
   /** The recording's directory on each edge that has not failed, the one in use first. */
   #directories: string[] = [];
+  /** The directory that has failed last, or "". */
+  #failedDirectory = "";
   /** It is "" once the router has been asked for it. */
   #preferredServer: string;
   #applyToken: RecordingSource["applyToken"];
@@ -127,6 +129,11 @@ export class Recording {
   /** It is "" until the router has answered. */
   get directory(): string {
     return this.#applyToken(this.#directories[0] ?? "");
+  }
+
+  /** The edges that can check the access, the one in use first. One stays after all have failed, because that may have been a refusal. */
+  get knownDirectories(): string[] {
+    return [...this.#directories, this.#failedDirectory].filter(Boolean);
   }
 
   /** Asks the router for the edges. */
@@ -174,7 +181,7 @@ export class Recording {
         return await makeRequest((directory ||= await this.#findEdges(signal)));
       } catch (error) {
         if (signal.aborted || (error instanceof RefusalError && !(directory && error instanceof AccessError))) throw error;
-        if (directory === this.directory) this.#directories.shift();
+        if (directory === this.directory) this.#failedDirectory = this.#directories.shift() ?? this.#failedDirectory;
       }
       if (this.directory) continue;
       await sleep(delayMs * (0.5 + Math.random()), signal);
