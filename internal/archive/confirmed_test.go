@@ -3,6 +3,7 @@ package archive_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -58,8 +59,20 @@ func (m *auctionModel) startTimeline(first *media.Record) {
 	m.changes = append(m.changes, media.ConfirmedChanges{Undone: media.PositionRange{After: m.eventPosition, Before: first.Position}})
 }
 
+// listModelSeeds returns 70 seeds, or 18 of them under the race detector, which slows the test.
+func listModelSeeds() (seeds []uint64) {
+	info, hasInfo := debug.ReadBuildInfo()
+	hasRaceDetector := hasInfo && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	for seed := range uint64(70) {
+		if !hasRaceDetector || seed < 16 || seed == 32 || seed == 62 {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
+}
+
 func TestHistoryHasExactlyTheConfirmedRevisionsWhateverIsLostOrUndone(t *testing.T) {
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 32, 62} {
+	for _, seed := range listModelSeeds() {
 		random := rand.New(rand.NewPCG(seed, 0))
 		model, segments := auctionModel{random: random}, buildTimelines(0, 5+random.IntN(300), 5+random.IntN(20), 5+random.IntN(300))
 		var timely, late []archive.SourceSegment

@@ -21,10 +21,11 @@ type outbox struct {
 	eventPosition   media.Position
 	// cueRevisions holds the newest reported revision of each timeline's cue.
 	cueRevisions map[string]int
+	endedCueIDs  map[string]bool
 }
 
 func newOutbox() outbox {
-	return outbox{startedBroadcasts: map[media.TimelineID]bool{}, cueRevisions: map[string]int{}}
+	return outbox{startedBroadcasts: map[media.TimelineID]bool{}, cueRevisions: map[string]int{}, endedCueIDs: map[string]bool{}}
 }
 
 // startEventWorkload gives some channels cues, and plays the control node that finds the outbox full for a while.
@@ -69,6 +70,7 @@ func (c *channel) addEvents(next partlog.State, events []media.Event) {
 			w.require(!event.Position.IsBefore(c.eventPosition), "events: %s at %v follows %v", event.Type, event.Position, c.eventPosition)
 			c.eventPosition = event.Position
 		}
+		w.require(!c.endedCueIDs[event.Cue.ID], "events: %s of cue %q follows its end", event.Type, event.Cue.ID)
 		switch {
 		case event.Type == media.EventEnded:
 			c.liveBroadcastID = 0
@@ -80,6 +82,7 @@ func (c *channel) addEvents(next partlog.State, events []media.Event) {
 			}
 		case event.Type == media.EventCueEnded:
 			w.require(event.Cue.Revision == c.cueRevisions[event.Cue.ID], "events: revision %d of a cue ends, expected its last", event.Cue.Revision)
+			c.endedCueIDs[event.Cue.ID] = true
 		case event.Cue.ID != "":
 			previous := c.cueRevisions[event.Cue.ID]
 			w.require(event.Cue.Revision == previous+1, "events: revision %d of a cue follows %d", event.Cue.Revision, previous)

@@ -218,7 +218,9 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 	if len(playlist.Segments) > 0 {
 		c.checkStreamOrder(e, playlist)
 	}
-	if len(playlist.Segments) > 0 || !playlist.IsEnded {
+	if len(playlist.Segments) == 0 && playlist.Update == nil && playlist.IsEnded {
+		c.addEmptyEnd(e)
+	} else {
 		c.checkPlaylistOrder(e, playlist)
 		c.checkPlaylistFreshness(e, playlist)
 		e.viewer.newest.add(playlist.NewestPart(), e.endInstant())

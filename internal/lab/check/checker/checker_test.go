@@ -54,6 +54,7 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 		"playlist without segments": {ruleMissingPart, func(f *fixture) {
 			f.playlists[0].Text = "#EXTM3U\n"
 		}},
+		"end without segments":     {ruleFalseEnd, func(f *fixture) { f.playlists[12].Text = "#EXTM3U\n#EXT-X-ENDLIST\n" }},
 		"end within a segment":     {ruleFalseEnd, func(f *fixture) { f.playlists[12].Text += "#EXT-X-ENDLIST\n" }},
 		"end between two segments": {ruleFalseEnd, func(f *fixture) { f.playlists[14].Text += "#EXT-X-ENDLIST\n" }},
 		"cue with another date": {ruleCueChanged, func(f *fixture) {

@@ -10,8 +10,23 @@ func (s *segmentState) addEnd(e *exchange, listed *m3u8.Segment) {
 	if lastPart < 0 { // The playlist lists only the whole segment.
 		lastPart = max(len(s.parts)-1, 0)
 	}
-	if s.isLast = true; s.end == nil || lastPart < s.endPart {
+	s.isLast = true
+	s.recordEnd(e, lastPart)
+}
+
+func (s *segmentState) recordEnd(e *exchange, lastPart int) {
+	if s.end == nil || lastPart < s.endPart {
 		s.end, s.endPart = e, lastPart
+	}
+}
+
+// addEmptyEnd takes an ended playlist without segments, which says that the channel's newest listed part is its last.
+func (c *checker) addEmptyEnd(e *exchange) {
+	if advances := e.channel.newest; len(advances) > 0 {
+		newest := advances[len(advances)-1].position
+		if segment := c.segment(e.channel, newest.Sequence); segment != nil {
+			segment.recordEnd(e, newest.Part)
+		}
 	}
 }
 
