@@ -165,13 +165,24 @@ func AppendToCueHistory[ID comparable](history []ID, id ID) []ID {
 // AbridgeCues returns what a new timeline needs of a record's cues: the newest two revisions of each, and its newest request IDs.
 // etcd stores the result with every change, so its size must not depend on the rate of updates.
 func AbridgeCues(cues []Cue) (abridged []Cue) {
-	const maxRequestIDCount = 16
+	// A client repeats an update with a sequence after an answer that can take 5 s, in which a channel takes up to 125 updates.
+	const minRequestIDCount, maxRequestIDCount, sharedRequestIDCount = 16, 128, 256
+	sequencedCueCount := 0
+	for _, cue := range cues {
+		if cue.Tracking.Sequence != 0 {
+			sequencedCueCount++
+		}
+	}
 	for index, cue := range cues {
 		isReplacement := func(later Cue) bool { return later.ID == cue.ID && later.IsSuperseded() && !later.Tracking.IsUnlisted }
 		if cue.IsSuperseded() && (cue.Tracking.IsUnlisted || slices.ContainsFunc(cues[index+1:], isReplacement)) {
 			continue
 		}
-		cue.Tracking.RequestIDs = cue.Tracking.RequestIDs[max(len(cue.Tracking.RequestIDs)-maxRequestIDCount, 0):]
+		requestIDCount := minRequestIDCount
+		if cue.Tracking.Sequence != 0 {
+			requestIDCount = min(max(sharedRequestIDCount/sequencedCueCount, minRequestIDCount), maxRequestIDCount)
+		}
+		cue.Tracking.RequestIDs = cue.Tracking.RequestIDs[max(len(cue.Tracking.RequestIDs)-requestIDCount, 0):]
 		abridged = append(abridged, cue)
 	}
 	return abridged

@@ -67,11 +67,16 @@ func (c *CueClient) endAttempt(arrival *CueArrival, isDecided bool) {
 	arrival.connection, arrival.isDecided = nil, arrival.isDecided || isDecided
 }
 
+func (c *CueClient) readClocks() (sendTime time.Duration, wallTime int64) {
+	now := time.Now()
+	return c.clock.convertTime(now), now.UnixNano()
+}
+
 // sendCall holds the mutex while it sends, so that no message reports a command as sent before that is in the connection's queue.
 func (c *CueClient) sendCall(connection *cueConnection, call cueCall) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	call.SendTime = c.clock.convertTime(time.Now())
+	call.SendTime, call.WallTime = c.readClocks()
 	if call.Command != nil {
 		backlog := c.backlogs[call.Arrival.channel]
 		call.Arrival.connection, backlog.connection = connection, connection
@@ -88,7 +93,8 @@ func (c *CueClient) sendCall(connection *cueConnection, call cueCall) error {
 
 // answerProbe requires the mutex.
 func (c *CueClient) answerProbe(connection *cueConnection, probeTime time.Duration) error {
-	answer := cueCall{SendTime: c.clock.convertTime(time.Now()), ProbeTime: probeTime, UnsentArrivals: map[string]time.Duration{}}
+	answer := cueCall{ProbeTime: probeTime, UnsentArrivals: map[string]time.Duration{}}
+	answer.SendTime, answer.WallTime = c.readClocks()
 	for channel, backlog := range c.backlogs {
 		isOfThisWriter := backlog.connection == nil || backlog.connection == connection
 		if arrivalTime, isFound := backlog.findOldestUnsent(connection); isFound && isOfThisWriter && len(answer.UnsentArrivals) < maxUnsentChannelCount {

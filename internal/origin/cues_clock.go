@@ -26,7 +26,9 @@ func (r timeRange) measureWidth() time.Duration { return r.latest.Sub(r.earliest
 // arrives, and a probe before its answer. So a delay can widen them, but never makes them wrong.
 type clientClock struct {
 	// epoch bounds the instant at which the client's clock read 0. Its earliest is zero until a probe has been answered.
-	epoch      timeRange
+	epoch timeRange
+	// wallEpoch is that instant if the wall clocks of both nodes agree, or zero.
+	wallEpoch  time.Time
 	updateTime time.Time
 	probeCount int
 }
@@ -50,6 +52,25 @@ func (c *clientClock) addReading(reading time.Duration, probeTime, now time.Time
 		merged, c.probeCount = measured, 0
 	}
 	c.epoch, c.updateTime = merged, now
+}
+
+// addWallTime takes the client's wall clock, in Unix nanoseconds, at the time of reading.
+func (c *clientClock) addWallTime(reading time.Duration, wallTime int64, now time.Time) {
+	c.wallEpoch = now.Add(time.Unix(0, wallTime).Sub(now) - reading)
+}
+
+// estimateEpoch narrows epoch, which between regions is as wide as several bids' intervals. The result spans wallEpoch and the middle of
+// epoch, so it is right if the wall clocks agree, and also if the fastest messages take equally long in both directions.
+func (c *clientClock) estimateEpoch() timeRange {
+	isRefuted := c.wallEpoch.Before(c.epoch.earliest) || c.wallEpoch.After(c.epoch.latest)
+	if !c.hasLowerBound() || isRefuted || c.epoch.measureWidth() <= targetClockError {
+		return c.epoch
+	}
+	middle := c.epoch.earliest.Add(c.epoch.measureWidth() / 2)
+	if middle.Before(c.wallEpoch) {
+		return timeRange{middle, c.wallEpoch}
+	}
+	return timeRange{c.wallEpoch, middle}
 }
 
 func (c *clientClock) hasLowerBound() bool { return !c.epoch.earliest.IsZero() }

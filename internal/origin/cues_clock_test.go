@@ -30,3 +30,32 @@ func TestClientClockBoundsHoldUnderAnyDelayAndDrift(t *testing.T) {
 		}
 	})
 }
+
+func TestClientClockEstimateHoldsIfWallClocksAgreeOrThePathIsSymmetric(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		drawDuration := func(minimum, maximum int) time.Duration {
+			return time.Duration(rapid.IntRange(minimum, maximum).Draw(t, "milliseconds")) * time.Millisecond
+		}
+		outboundDelay, inboundDelay, skew := drawDuration(0, 300), drawDuration(0, 300), drawDuration(-400, 400)
+		isSymmetric, isSynchronized := rapid.Bool().Draw(t, "is symmetric"), rapid.Bool().Draw(t, "is synchronized")
+		if isSymmetric {
+			inboundDelay = outboundDelay
+		}
+		if isSynchronized {
+			skew = 0
+		}
+		epoch := time.Unix(1_800_000_000, 0)
+		probeTime := epoch.Add(time.Hour)
+		answerTime := probeTime.Add(outboundDelay)
+		var clock clientClock
+		clock.addWallTime(answerTime.Sub(epoch), answerTime.Add(skew).UnixNano(), answerTime.Add(inboundDelay))
+		clock.addReading(answerTime.Sub(epoch), probeTime, answerTime.Add(inboundDelay))
+		estimate := clock.estimateEpoch()
+		if isSymmetric || isSynchronized || skew > inboundDelay || -skew > outboundDelay {
+			require.WithinRange(t, epoch, estimate.earliest, estimate.latest)
+		}
+		if isSymmetric && isSynchronized {
+			require.LessOrEqual(t, estimate.measureWidth(), targetClockError)
+		}
+	})
+}

@@ -18,8 +18,8 @@ import (
 const (
 	cueService                      = "cues"
 	typeCueMessage wire.MessageType = 1
-	// cueIdleTimeout closes a connection that only exchanges heartbeats.
-	cueIdleTimeout = 2 * time.Second
+	// cueIdleTimeout closes a connection that carries no request. Until then, the writer awaits this client's earlier commands.
+	cueIdleTimeout = channelUseTimeout
 )
 
 var cueOptions = wire.Options{
@@ -34,7 +34,9 @@ type cueCall struct {
 	CueRequest
 	CallID uint64 `json:"call_id"`
 	// SendTime is on the client's monotonic clock. It is positive.
-	SendTime  time.Duration `json:"send_time,omitempty"`
+	SendTime time.Duration `json:"send_time,omitempty"`
+	// WallTime is SendTime on the client's wall clock, in Unix nanoseconds.
+	WallTime  int64         `json:"wall_time,omitempty"`
 	ProbeTime time.Duration `json:"probe_time,omitempty"`
 	// UnsentArrivals holds, by channel, the time of the oldest command that the client has yet to send on this connection. In a request,
 	// it covers only the request's channel.

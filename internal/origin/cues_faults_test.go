@@ -32,8 +32,11 @@ import (
 
 const bidInterval = 50 * time.Millisecond
 
-// linkDirection holds back what one end of a link sends, as a lost packet does.
-type linkDirection struct{ stallEndTime atomic.Int64 }
+// linkDirection delays what one end of a link sends, and can hold it back as a lost packet does.
+type linkDirection struct {
+	delay        time.Duration
+	stallEndTime atomic.Int64
+}
 
 func (d *linkDirection) stall(duration time.Duration) {
 	d.stallEndTime.Store(time.Now().Add(duration).UnixNano())
@@ -41,6 +44,10 @@ func (d *linkDirection) stall(duration time.Duration) {
 
 func (d *linkDirection) copyData(destination, source net.Conn) {
 	defer destination.Close()
+	if d.delay > 0 {
+		destination = startDelayedWriter(destination, d.delay)
+		defer destination.Close()
+	}
 	for buffer := make([]byte, 64<<10); ; {
 		size, err := source.Read(buffer)
 		time.Sleep(time.Until(time.Unix(0, d.stallEndTime.Load())))
@@ -50,6 +57,42 @@ func (d *linkDirection) copyData(destination, source net.Conn) {
 	}
 }
 
+// delayedWriter delivers each write after a constant delay.
+type delayedWriter struct {
+	net.Conn
+	delay  time.Duration
+	chunks chan delayedChunk
+	done   chan struct{}
+}
+
+type delayedChunk struct {
+	data    []byte
+	dueTime time.Time
+}
+
+func startDelayedWriter(conn net.Conn, delay time.Duration) net.Conn {
+	w := delayedWriter{conn, delay, make(chan delayedChunk, 1024), make(chan struct{})}
+	go func() {
+		defer close(w.done)
+		for chunk := range w.chunks {
+			time.Sleep(time.Until(chunk.dueTime))
+			_, _ = conn.Write(chunk.data) // The other direction's read fails too.
+		}
+	}()
+	return w
+}
+
+func (w delayedWriter) Write(data []byte) (int, error) {
+	w.chunks <- delayedChunk{slices.Clone(data), time.Now().Add(w.delay)}
+	return len(data), nil
+}
+
+func (w delayedWriter) Close() error {
+	close(w.chunks)
+	<-w.done
+	return nil
+}
+
 // controlNode is an admin API whose link to the origins can stall.
 type controlNode struct {
 	api                  *control.API
@@ -57,8 +100,11 @@ type controlNode struct {
 	toWriter, fromWriter linkDirection
 }
 
-func (c *channel) startControlNode() *controlNode {
+func (c *channel) startControlNode() *controlNode { return c.startDistantControlNode(0) }
+
+func (c *channel) startDistantControlNode(roundTrip time.Duration) *controlNode {
 	node, proxy, etcd := &controlNode{channelName: c.name}, memnet.Listen(c.t), c.cluster.etcd.NewClient(c.t)
+	node.toWriter.delay, node.fromWriter.delay = roundTrip/2, roundTrip/2
 	var dialMutex sync.Mutex
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		writer, err := memnet.Dial(ctx, address)
@@ -167,6 +213,24 @@ func TestEveryBidTakesEffectInOrderDespiteALostPacket(t *testing.T) {
 			require.Equal(t, [][]int{expected}, channel.listPrices(), name)
 		})
 	}
+}
+
+func TestEveryBidTakesEffectInOrderThroughDistantControlNodes(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		channel, nodes := startAuction(t)
+		nodes = []*controlNode{nodes[0], channel.startDistantControlNode(80 * time.Millisecond), channel.startDistantControlNode(200 * time.Millisecond)}
+		time.Sleep(10 * time.Second) // A pause in the auction must not close the connections.
+		var bids sync.WaitGroup
+		var expected []int
+		for price := 1; price <= 40; price++ {
+			expected = append(expected, price)
+			bids.Go(func() { assert.Equal(t, http.StatusOK, nodes[price%len(nodes)].sendBid(price), "bid %d", price) })
+			time.Sleep(bidInterval)
+		}
+		bids.Wait()
+		require.Equal(t, [][]int{expected}, channel.listPrices())
+	})
 }
 
 // recordedRequest is a write whose effect has a text that no other request's has.

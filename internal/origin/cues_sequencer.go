@@ -60,7 +60,7 @@ type heldCall struct {
 
 // findArrival has a zero lower bound unless the client's clock has one.
 func (c heldCall) findArrival() timeRange {
-	epoch, arrival := c.client.clock.epoch, c.Command.NodeArrival
+	epoch, arrival := c.client.clock.estimateEpoch(), c.Command.NodeArrival
 	if !c.client.clock.hasLowerBound() {
 		return timeRange{latest: epoch.latest.Add(arrival.Latest)}
 	}
@@ -125,6 +125,7 @@ func (s *cueSequencer) addCall(client *cueClientState, call cueCall, now time.Ti
 		s.clients[client] = true
 		go s.sendProbes(client.conn)
 	}
+	client.clock.addWallTime(call.SendTime, call.WallTime, now)
 	findWatermark := func(channel string) time.Duration {
 		if arrivalTime, isUnsent := call.UnsentArrivals[channel]; isUnsent {
 			return arrivalTime
@@ -222,7 +223,7 @@ func (s *cueSequencer) isReadyToStart(call heldCall) bool {
 	}
 	arrivalTime := call.findArrival().latest
 	for client := range s.clients {
-		if use, isUsed := client.channels[call.Channel]; isUsed && client.clock.epoch.latest.Add(use.watermark).Before(arrivalTime) {
+		if use, isUsed := client.channels[call.Channel]; isUsed && client.clock.estimateEpoch().latest.Add(use.watermark).Before(arrivalTime) {
 			return false
 		}
 	}

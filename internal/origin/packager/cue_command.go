@@ -17,7 +17,7 @@ var (
 	ErrCueConflict   = errors.New("cue conflict")
 	ErrCueNotRunning = errors.New("cue is not running")
 	ErrCueDateRange  = errors.New("cue is out of range")
-	// ErrCueOrderUnknown does not recur for a new request.
+	// ErrCueOrderUnknown does not recur for a new request. It also refuses an update that later ones have overtaken only in part.
 	ErrCueOrderUnknown = errors.New("the order of two updates is unknown")
 )
 
@@ -68,11 +68,11 @@ type commandDates struct {
 	record time.Time
 	// effect is the date of the first frame that the command changes.
 	effect time.Time
-	// request is the date of the request's arrival. It is zero for an encoder's cue.
+	// request is the earliest date at which the request can have arrived. It is zero for an encoder's cue.
 	request time.Time
 }
 
-// isInTime reports whether the command has arrived before the planned end of cue, or before the record that reaches it.
+// isInTime reports whether the command can have arrived before the planned end of cue, or before the record that reaches it.
 func (d commandDates) isInTime(cue *media.Cue) bool {
 	return !cue.Tracking.HasExpired && (cue.IsRunningAt(d.request) || cue.IsRunningAt(d.record))
 }

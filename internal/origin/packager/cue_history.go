@@ -48,9 +48,9 @@ func (h *commandHistory) AddUsedCueID(id string) {
 	h.usedCueHashes[hashText(id)] = true
 }
 
-// resolveCommand returns the command with IsIDUsed set.
+// resolveCommand returns the command with IsIDUsed set, and without an overtaken duration.
 func (p *Packager) resolveCommand(pending pendingCue) CueCommand {
-	command := pending.command
+	command := p.dropOvertakenDuration(pending)
 	command.IsIDUsed = command.IsIDUsed || p.recentCues.Contains(command.ID) || p.usedCueHashes[hashText(command.ID)]
 	return command
 }

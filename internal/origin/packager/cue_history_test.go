@@ -53,7 +53,7 @@ func TestDelayedUpdateKeepsWhatALaterRequestHasSet(t *testing.T) {
 	decideCommand(t, s, buildUpdate("STOCK=7"))
 	delayed := buildUpdate("PRICE=15", "STOCK=8")
 	delayed.RequestAge = time.Second
-	require.ErrorIs(t, decideCommand(t, s, delayed).Err, packager.ErrCueConflict)
+	require.ErrorIs(t, decideCommand(t, s, delayed).Err, packager.ErrCueOrderUnknown)
 	delayed.Attributes = delayed.Attributes[:1]
 	require.Equal(t, buildCue("deal", "PRICE=15", "STOCK=7").Attributes, decideCommand(t, s, delayed).Cues[0].Attributes)
 }

@@ -90,35 +90,58 @@ type assignment struct {
 	followsEarlierWriters bool
 }
 
-// checkOrder refuses an update that would overwrite a value which a later request has set, or may have set.
+// checkOrder refuses an update that would overwrite a value which a later request has set, or may have set. The refusal is final
+// only if later requests have set everything that the update would change.
 func (o *updateOrder) checkOrder(cues cueList, pending pendingCue, now time.Time) (orderErr error) {
 	command, index := pending.command, cues.findNewest(pending.command.ID)
 	if command.Action != CueUpdate || index < 0 {
 		return nil
 	}
+	var conflictErr error
+	hasOtherChange := false
 	for _, change := range command.Attributes {
 		if change.Value == getAttributeValue(cues[index], change.Name) {
 			continue
 		}
+		minLead, maxLead := o.measureAttributeLead(pending, change.Name)
+		isUnknown := maxLead > orderTolerance || now.Sub(pending.arrival.earliestTime) > maxRequestAge
 		assignments := o.assignments[attributeKey{command.ID, change.Name}]
-		isUnknown := now.Sub(pending.arrival.earliestTime) > maxRequestAge
-		for _, other := range assignments {
-			switch minLead, maxLead := pending.arrival.measureLead(other.arrival); {
-			case other.hasSequence && command.Sequence != 0:
-			case minLead > 0:
-				return fmt.Errorf("%w: a request that arrived %v later has set attribute %s of cue %q", ErrCueConflict, minLead.Round(time.Microsecond), change.Name, command.ID)
-			case maxLead > orderTolerance:
-				isUnknown = true
-			}
-		}
 		if pending.arrival.earliestTime.Before(o.startTime) && !slices.ContainsFunc(assignments, func(other assignment) bool { return other.followsEarlierWriters }) {
 			isUnknown = isUnknown || o.mayHaveBeenSet(cues, command, change.Name)
 		}
-		if isUnknown {
+		if isUnknown || minLead > 0 {
 			orderErr = fmt.Errorf("%w: a later request may have set attribute %s of cue %q; send the current values again", ErrCueOrderUnknown, change.Name, command.ID)
 		}
+		if hasOtherChange = hasOtherChange || minLead == 0; minLead > 0 {
+			conflictErr = fmt.Errorf("%w: a request that arrived %v later has set attribute %s of cue %q", ErrCueConflict, minLead.Round(time.Microsecond), change.Name, command.ID)
+		}
 	}
-	return orderErr
+	if hasOtherChange {
+		return orderErr
+	}
+	return conflictErr
+}
+
+// measureAttributeLead returns the least and the most by which an update can have preceded the latest one that has set an attribute.
+// Neither is negative. Two updates with a sequence are not compared.
+func (o *updateOrder) measureAttributeLead(pending pendingCue, name string) (minLead, maxLead time.Duration) {
+	for _, other := range o.assignments[attributeKey{pending.command.ID, name}] {
+		if !other.hasSequence || pending.command.Sequence == 0 {
+			otherMinLead, otherMaxLead := pending.arrival.measureLead(other.arrival)
+			minLead, maxLead = max(minLead, otherMinLead), max(maxLead, otherMaxLead)
+		}
+	}
+	return minLead, maxLead
+}
+
+// dropOvertakenDuration returns an update of several attributes without its duration if a later request has set that, as when a lot's
+// extension overtakes a bid. No other attribute may be dropped: it may be the price, whose every confirmed value must be a revision.
+func (o *updateOrder) dropOvertakenDuration(pending pendingCue) CueCommand {
+	command, index := pending.command, findAttribute(pending.command.Attributes, media.CueDurationName)
+	if minLead, _ := o.measureAttributeLead(pending, media.CueDurationName); command.Action == CueUpdate && index >= 0 && len(command.Attributes) > 1 && minLead > 0 {
+		command.Attributes = slices.Delete(slices.Clone(command.Attributes), index, index+1)
+	}
+	return command
 }
 
 // mayHaveBeenSet reports whether an earlier writer may have set an attribute of the command's cue, which must exist, since its

@@ -162,3 +162,47 @@ func TestCueThatHasJustRunOutExpiresWithItsBroadcast(t *testing.T) {
 	s.collectOutputs()
 	require.Equal(t, []string{"cue.started 1", "cue.ended expired 1"}, listCueEvents(s))
 }
+
+func TestUpdateThatIsOvertakenInPartGetsNoFinalRefusal(t *testing.T) {
+	for name, test := range map[string]struct {
+		later         []string
+		expectedErr   error
+		expectedPrice string
+	}{
+		"an extension":             {[]string{"DURATION=60"}, nil, "41"},
+		"another attribute":        {[]string{"BIDDER=bob"}, packager.ErrCueOrderUnknown, "40"},
+		"a bid without a duration": {[]string{"BIDDER=bob", "PRICE=42"}, packager.ErrCueOrderUnknown, "42"},
+		"a whole bid":              {[]string{"BIDDER=bob", "DURATION=60", "PRICE=42"}, packager.ErrCueConflict, "42"},
+	} {
+		s := startSimulatorWithCue(t, "DURATION=30", "PRICE=40")
+		s.runFor(2 * time.Second)
+		require.NoError(t, decideCommand(t, s, buildUpdate(test.later...)).Err)
+		bid := buildUpdate("BIDDER=ann", "DURATION=45", "PRICE=41")
+		bid.RequestID, bid.RequestAge = 41, time.Second
+		require.ErrorIs(t, decideCommand(t, s, bid).Err, test.expectedErr, name)
+		cue := s.packager.ListRunningCues(s.now).Cues[0]
+		require.Contains(t, cue.Attributes, media.CueAttribute{Name: "PRICE", Value: test.expectedPrice}, name)
+		require.NotContains(t, cue.Attributes, media.CueAttribute{Name: media.CueDurationName, Value: "45"}, name)
+	}
+}
+
+func TestBidThatCanHaveArrivedBeforeThePlannedEndTakesEffect(t *testing.T) {
+	for earliestOffset, expected := range map[time.Duration]error{-60 * time.Millisecond: nil, 60 * time.Millisecond: packager.ErrCueNotRunning} {
+		s := startSimulatorWithCue(t, "DURATION=3", "PRICE=1")
+		endDate := s.lastRecord().Cues[0].PlannedEndDate()
+		s.runFor(endDate.Sub(s.now) + time.Second)
+		maxAge := s.packager.ConvertToDate(s.now).Sub(endDate) - earliestOffset
+		require.ErrorIs(t, decideCommand(t, s, buildBid(2, maxAge-200*time.Millisecond, maxAge)).Err, expected, earliestOffset)
+	}
+}
+
+func TestNewTimelineKnowsTheSequencedUpdatesOfFiveSeconds(t *testing.T) {
+	s := startSimulatorWithCue(t, "DURATION=1h", "PRICE=1")
+	for sequence := 2; sequence <= 200; sequence++ {
+		require.NoError(t, decideCommand(t, s, buildSequencedBid(sequence)).Err)
+	}
+	abridged := media.AbridgeCues(s.lastRecord().Cues)
+	requestIDs := abridged[len(abridged)-1].Tracking.RequestIDs
+	require.Contains(t, requestIDs, buildSequencedBid(200-125).RequestID)
+	require.Len(t, requestIDs, 128)
+}

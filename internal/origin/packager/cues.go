@@ -37,8 +37,8 @@ type pendingCue struct {
 	command CueCommand
 	result  *CueResult
 	arrival arrival
-	// requestDate is that of the frame that was captured when the operator's request arrived.
-	requestDate time.Time
+	// The operator's request has arrived between the captures of the frames with earliestRequestDate and requestDate.
+	earliestRequestDate, requestDate time.Time
 	// markSession is the session whose decode time markTime is, or nil for a cue that is not an encoder's mark.
 	markSession *session
 	markTime    int64
@@ -46,7 +46,10 @@ type pendingCue struct {
 
 func (p *Packager) newPendingCue(command CueCommand, now time.Time) pendingCue {
 	arrival := newArrival(command, now)
-	return pendingCue{command: command, result: new(CueResult), arrival: arrival, requestDate: p.ConvertToDate(arrival.latestTime).Truncate(time.Millisecond)}
+	return pendingCue{
+		command: command, result: new(CueResult), arrival: arrival,
+		earliestRequestDate: p.ConvertToDate(arrival.earliestTime).Truncate(time.Millisecond), requestDate: p.ConvertToDate(arrival.latestTime).Truncate(time.Millisecond),
+	}
 }
 
 // ListRunningCues returns the cues of the newest record, which must exist, that run or are still to start.
@@ -90,7 +93,7 @@ func (p *Packager) predictCues(added pendingCue) cueList {
 
 func (p *Packager) tryCommand(cues cueList, pending pendingCue) (cueList, error) {
 	date := calculateCommandDate(p.last)
-	return cues.applyCommand(p.resolveCommand(pending), commandDates{record: date, effect: date, request: pending.requestDate})
+	return cues.applyCommand(p.resolveCommand(pending), commandDates{record: date, effect: date, request: pending.earliestRequestDate})
 }
 
 // AddCueCommand queues a command for the next record. An update or an end takes effect with the first frame after that
@@ -164,7 +167,7 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 	previous, isChanged := cues, false
 	for _, pending := range p.pendingCues {
 		pending.command = p.resolveCommand(pending)
-		dates := commandDates{record: commandDate, effect: nextFrameDate, request: pending.requestDate}
+		dates := commandDates{record: commandDate, effect: nextFrameDate, request: pending.earliestRequestDate}
 		if pending.command.Action == CueStart {
 			dates.effect = p.selectStartDate(pending, header, startTime, now)
 		}

@@ -1,0 +1,18 @@
+# Valid bids are refused between regions
+
+**Found by** an independent test of the fix of [STATE-601](state-601-lower-bid-wins.md), with three regions (80, 120 and 200 ms) and no fault but in the last row. That fix caused the first two.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| The highest bid got 409 because a lot's extension overtook its `duration`. 5 of 5 lots sold low. | One overtaken attribute made the whole refusal final. Connections closed after 2 s, so the writer did not await a sparse bidder. | An overtaken `duration` is dropped, and the rest applies. Any other partial conflict gets 503. Connections stay open for 30 s. | `TestUpdateThatIsOvertakenInPartGetsNoFinalRefusal` |
+| 31 to 34% of bids that rotated across regions were refused. | An arrival's interval was as wide as the round trip. | It is narrowed to the span of the wall clocks' estimate and the round trip's middle. 1 of 360 bids was then refused, on a new connection. | `TestEveryBidTakesEffectInOrderThroughDistantControlNodes`, `TestClientClockEstimateHoldsIfWallClocksAgreeOrThePathIsSymmetric` |
+| A bid 60 ms before the lot's end got 404 at a far node. | The end was compared with the interval's upper bound. | It is compared with the lower one. | `TestBidThatCanHaveArrivedBeforeThePlannedEndTakesEffect` |
+| After a new timeline, the repetition of an applied bid with a `sequence` got 409. | etcd had 16 request IDs, which is 0.8 s of an auction. | It has 128 of a cue with a `sequence`. A channel's cues share 256. | `TestNewTimelineKnowsTheSequencedUpdatesOfFiveSeconds` |
+
+**Rejected.** Dropping every overtaken attribute gives the right final values, but confirms a bid whose price no revision has. A 503 for an overtaken `duration` makes the client repeat it, which undoes the extension.
+Causality alone cannot order two arrivals in different regions that are less than a one-way delay apart, so the choice was between refusals and an estimate. The span of two estimates is right if either is.
+
+**Costs**, by calculation. An idle connection exchanges 50 probes a second for 30 s, in which bids at a near node await a far node's report. An auction with a `sequence` writes 2.3 kB more to etcd per change,
+which about doubles its share of etcd's history. A bid counts if it may have been in time, so behind a paused control node it can be up to 2 s late.
+
+`TestDelayedUpdateKeepsWhatALaterRequestHasSet` now expects 503 in place of 409 for its update, which is overtaken in part.
