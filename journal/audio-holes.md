@@ -48,4 +48,4 @@ of three times the largest recent decrease of the drift, which a loss never caus
 | Five losses of one frame, with 10 ms of jitter | 0 of 5 marked | 3 to 5 | 2 |
 | Five losses of two frames, with 30 ms of jitter | 0 to 1 of 5 marked | 5 | 1 to 2 |
 
-The variant was dropped: an unmarked loss breaks P4, and a false mark loses nothing. [A longer window](bugs/media-607-false-marks-and-rung-changes.md) removes most false marks without raising the threshold.
+The variant was dropped: an unmarked loss breaks P4, and a false mark loses nothing. [A longer window](bugs/media-607-false-marks-and-rung-changes.md) also hid losses, and was reverted.

@@ -17,10 +17,6 @@ const driftFrameCount = 24
 // driftFrameCount timestamps, because the frames of one capture buffer share its error.
 const maxSteadyCount, steadyTolerance = 2, 2 * millisecond
 
-// The frames of a capture buffer share its error, so driftFrameCount of them hold only a few samples of it. Timestamps that
-// step back repeatedly, which no loss causes, are judged over sharedJitterFrameCount frames, for jitterMemoryCount frames.
-const sharedJitterFrameCount, jitterMemoryCount = 8 * driftFrameCount, 120 * driftFrameCount
-
 // audioTrack derives times from the count of samples, because timestamps would leave holes and overlaps between
 // frames. Missing audio leaves a hole of whole frames, which the packager fills with silence and marks. The drift of the host's
 // clock leaves none: it is corrected here, by one silent or omitted frame at a time. See journal/audio-holes.md.
@@ -45,8 +41,6 @@ type audioTrack struct {
 	steadyCount  int
 	// hasJitter reports that a timestamp has been below its predecessor, which a hole never causes.
 	hasJitter bool
-	// These count down from jitterMemoryCount: after a backward step between steady timestamps, and after one that followed another.
-	backwardStepMemory, sharedJitterMemory int
 }
 
 func (t *audioTrack) declare(encoded []byte) error {
@@ -101,29 +95,17 @@ func (t *audioTrack) queueFrame(frame media.Frame) {
 	}
 }
 
-// observeStep takes the change of a timestamp's distance from the counted time.
-func (t *audioTrack) observeStep(change int64) {
-	t.backwardStepMemory, t.sharedJitterMemory = max(t.backwardStepMemory-1, 0), max(t.sharedJitterMemory-1, 0)
-	if t.steadyCount >= maxSteadyCount && change < -t.format.CalculateDuration(1)/2 {
-		if t.backwardStepMemory > 0 {
-			t.sharedJitterMemory = jitterMemoryCount
-		}
-		t.backwardStepMemory = jitterMemoryCount
-	}
-}
-
 // filterDrift returns the part of a timestamp's distance from the counted time that jitter cannot explain. Clocks drift gradually,
 // so a step of that distance is a loss.
 func (t *audioTrack) filterDrift(frame *media.Frame) (drift int64, isStep bool) {
 	duration, step := t.format.CalculateDuration(1), frame.DecodeTime-t.previousTime
 	drift = frame.DecodeTime - t.nextTime()
 	followsHole := t.steadyCount >= driftFrameCount && !t.hasJitter && step >= 2*duration-steadyTolerance && drift-t.drift > duration/2
-	t.observeStep(step - duration)
 	if t.steadyCount++; max(step-duration, duration-step) > steadyTolerance {
 		t.steadyCount = 0
 	}
 	t.previousTime, t.hasJitter = frame.DecodeTime, t.hasJitter || step < 0
-	isSteady, distance := t.sharedJitterMemory == 0 && (t.steadyCount >= driftFrameCount || t.steadyCount >= maxSteadyCount && !t.hasJitter), max(drift, -drift)
+	isSteady, distance := t.steadyCount >= driftFrameCount || t.steadyCount >= maxSteadyCount && !t.hasJitter, max(drift, -drift)
 	if frame.FollowsLoss || t.isDropping || followsHole || distance > classifier.MaxJitter || isSteady && distance >= 2*duration {
 		t.driftCount = 0
 		return drift, true
@@ -132,10 +114,9 @@ func (t *audioTrack) filterDrift(frame *media.Frame) (drift int64, isStep bool) 
 		t.minDrift, t.maxDrift = math.MaxInt64, math.MinInt64
 	}
 	t.minDrift, t.maxDrift = min(t.minDrift, drift), max(t.maxDrift, drift)
-	if t.driftCount++; t.driftCount < driftFrameCount || t.sharedJitterMemory > 0 && t.driftCount < sharedJitterFrameCount {
+	if t.driftCount = (t.driftCount + 1) % driftFrameCount; t.driftCount > 0 {
 		return 0, false
 	}
-	t.driftCount = 0
 	previousDrift := t.drift
 	t.drift = min(max(t.drift, t.minDrift), t.maxDrift)
 	return t.drift, t.drift-previousDrift >= duration*3/4 || t.drift <= -duration && previousDrift-t.drift >= duration*3/4
