@@ -277,13 +277,26 @@ func TestClusterRecoversFromAnyOverload(t *testing.T) {
 	})
 }
 
+// measureSurvivorsAfterZoneLoss kills a zone, and returns the playing share of the shows whose writer is in another.
+func (w *loadedWorld) measureSurvivorsAfterZoneLoss() float64 {
+	w.setCPUShare(1.8) // The mean survivor takes on half as many channels again, and the unluckiest more.
+	w.killZone()
+	survivors := slices.DeleteFunc(slices.Clone(w.shows), func(s *show) bool { return w.findHost(s.state.WriterName()).process == nil })
+	return w.measurePlayingShare(survivors, 5*time.Second)
+}
+
+// See journal/bugs/hang-601-zone-loss-saturates-one-survivor.md.
+func TestKnownIssueZoneLossSaturatesOneSurvivor(t *testing.T) {
+	t.Parallel()
+	share := startLoadedWorld(7913073991, true).measureSurvivorsAfterZoneLoss()
+	require.Less(t, share, 1.0, "no channel stopped: if that holds for all seeds, remove this test")
+	t.Skip("expected failure of HANG-601: a saturated survivor suspends its least watched channels")
+}
+
 func TestZoneLossStopsNoChannelWhoseWriterSurvives(t *testing.T) {
 	t.Parallel()
 	forEachLoadedWorld(t, func(t *testing.T, w *loadedWorld) {
-		w.setCPUShare(1.8) // The mean survivor takes on half as many channels again, and the unluckiest more.
-		w.killZone()
-		survivors := slices.DeleteFunc(slices.Clone(w.shows), func(s *show) bool { return w.findHost(s.state.WriterName()).process == nil })
-		require.InDelta(t, 1, w.measurePlayingShare(survivors, 5*time.Second), 0)
+		require.InDelta(t, 1, w.measureSurvivorsAfterZoneLoss(), 0)
 		require.GreaterOrEqual(t, w.measurePlayingShare(w.shows, 3*time.Second), 0.85)
 	})
 }
