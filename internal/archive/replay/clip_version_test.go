@@ -115,6 +115,25 @@ func TestGrowingClipIsNotResumedThroughTheRouter(t *testing.T) {
 	assert.Contains(t, fields.Get("Cache-Control"), "private, max-age=", "ffmpeg keeps the redirect for its seeks")
 }
 
+func TestResumptionThroughTheRouterNeedsAValidatorAfterTheEnd(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(5, true)
+	log.appendEnd()
+	f := startFixture(t, "", log)
+	original := f.fetchRange("clip.mp4", "")
+	for _, query := range []string{"", "end_date=" + formatOffsetDate(5)} {
+		for rangeValue, expectedStatus := range map[string]int{
+			"bytes=1000-": http.StatusOK, "bytes=99999999-": http.StatusOK,
+			"bytes=0-": http.StatusPartialContent, "bytes=1000-1099": http.StatusPartialContent, "bytes=-100": http.StatusPartialContent,
+		} {
+			name, _ := f.fetchRedirect(frontend.ReplayRequest{Query: query, Range: rangeValue})
+			assert.Equal(t, expectedStatus, f.fetchRange(name, rangeValue).status, "%s with query %q", rangeValue, query)
+		}
+	}
+	name, _ := f.fetchRedirect(frontend.ReplayRequest{Range: "bytes=1000-"})
+	assert.Equal(t, original.body[1000:], f.resumeDownload(name, original.header.Get("ETag")).body)
+}
+
 func TestKeptRungIsServedThroughThinning(t *testing.T) {
 	log := newLargeLog(t)
 	f := startFixture(t, "", log)

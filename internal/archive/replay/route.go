@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"vaselka/internal/archive"
 	"vaselka/internal/delivery/frontend"
@@ -53,8 +54,10 @@ func (s *Service) pinClip(ctx context.Context, recording *archive.Recording, req
 	if err != nil {
 		return err
 	}
-	// A client that resumes a growing clip at the router has the start of a shorter file.
-	if start, _, _ := httpserver.ParseRange(request.Range, len(file.head)+file.getEnd().offset); isGrowing && start > 0 {
+	// A client that resumes at the router may have the start of another file: the show may have grown or ended since, been thinned,
+	// or been followed by another. A range with an end is random access, which only a growing clip cannot give.
+	start, _, _ := httpserver.ParseRange(request.Range, len(file.head)+file.getEnd().offset)
+	if isResumption := strings.HasSuffix(request.Range, "-"); start > 0 && (isGrowing || isResumption) {
 		request.version = cmp.Or(request.version, unknownVersion)
 	}
 	request.version = cmp.Or(request.version, file.formatVersion())
