@@ -74,7 +74,7 @@ http {
   access_log statuses.log status buffer=64k flush=100ms;
   client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
   proxy_cache_path objects keys_zone=objects:16m inactive=30s;
-  map $request_uri $is_plain_playlist { ~_HLS_msn=|/index\.m3u8 0; ~/live/.*\.m3u8 1; }
+  map $request_uri $is_plain_playlist { ~_HLS_msn=|/index\.m3u8 0; "~^[^?]*/live/[^?]*\.m3u8(\?|$)" 1; }
   proxy_cache_bypass $is_plain_playlist;
   upstream edges { server %s; }
   %s
