@@ -17,7 +17,6 @@ where it can still play. Continuing a removed rung's download with the kept one:
 
 **Cost.** A router reads a clip's part of the index, as the edge does. A store that is down takes 175 ms longer to give 503.
 
-**Remains.** A download is aborted if retention or thinning deletes its own media. A client that resumes at the router without a validator, after the file has changed and
-the show has ended, cannot be recognized.
+**Remains.** A download is aborted if retention or thinning deletes its own media. Resuming at the router after the show has ended was [fixed later](media-601-resumed-and-slow-downloads.md).
 
 **Tests.** `internal/archive/replay/clip_version_test.go`, and `TestClipBytesChangeOnlyWithTheLayoutVersion`.

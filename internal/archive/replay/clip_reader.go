@@ -37,8 +37,10 @@ type clipReader struct {
 	start, end int
 	// blocks is the remainder of the current fragment.
 	blocks []clipBlock
-	// progressTime is that of the last chunk, or zero before the first.
-	progressTime time.Time
+	// hasBegun reports that a chunk has been returned.
+	hasBegun bool
+	// outageStartTime is that of the first failed read since the last chunk, or zero.
+	outageStartTime time.Time
 }
 
 // clipBlock is the head of a fragment, or the pictures of one piece.
@@ -54,6 +56,7 @@ func (r *clipReader) readChunk(ctx context.Context) (chunk []byte, isLast bool, 
 	if r.start < 0 {
 		chunk = r.takeRange(r.head, -len(r.head))
 	}
+	startTime := time.Now()
 	var err error
 	for blockCount := 0; err == nil && r.start < r.end && len(chunk) < chunkSize && blockCount < maxChunkBlockCount; blockCount++ {
 		r.recording, err = r.service.retryRead(ctx, r.recording, func(recording *archive.Recording) error {
@@ -62,11 +65,16 @@ func (r *clipReader) readChunk(ctx context.Context) (chunk []byte, isLast bool, 
 			return err
 		})
 	}
-	if err != nil && (isFinalError(err) || errors.Is(err, archive.ErrNotFound) || time.Since(r.progressTime) >= r.service.storeOutageTimeout) {
-		return nil, false, err
+	if err != nil {
+		if r.outageStartTime.IsZero() {
+			r.outageStartTime = startTime
+		}
+		if !r.hasBegun || isFinalError(err) || errors.Is(err, archive.ErrNotFound) || time.Since(r.outageStartTime) >= r.service.storeOutageTimeout {
+			return nil, false, err
+		}
 	}
 	if len(chunk) > 0 {
-		r.progressTime = time.Now()
+		r.hasBegun, r.outageStartTime = true, time.Time{}
 	}
 	return chunk, r.start == r.end, nil
 }

@@ -52,8 +52,14 @@ type exchange struct {
 	deadline time.Time
 	// readChunk is nil until the head of a long response has been sent.
 	readChunk func(context.Context) ([]byte, bool, error)
+	// unsentSize is the backlog of a download when its deadline was last renewed.
+	unsentSize int
 	// isAborted reports a download whose stream must not be used any more, although a queue or a load may still hold it.
 	isAborted bool
+}
+
+func (e *exchange) renewDeadline(now time.Time) {
+	e.deadline, e.unsentSize = now.Add(downloadTimeout), e.stream.GetUnsentSize()
 }
 
 // NewWorker returns the state for one worker of an edge. readLink returns that worker's share of the link.
@@ -96,7 +102,13 @@ func (w *worker) Tick(now time.Time) {
 		return true
 	}
 	w.queue.DeleteFunc(isAbandoned)
-	w.downloads = slices.DeleteFunc(w.downloads, func(download *exchange) bool { return isAbandoned(download) || w.resumeDownload(download) })
+	w.downloads = slices.DeleteFunc(w.downloads, func(download *exchange) bool {
+		// A slow client needs longer than downloadTimeout for one chunk.
+		if !download.isAborted && download.stream.GetUnsentSize() < download.unsentSize {
+			download.renewDeadline(now)
+		}
+		return isAbandoned(download) || w.resumeDownload(download)
+	})
 	w.startLoads()
 }
 
@@ -216,7 +228,7 @@ func (w *worker) sendChunk(download *exchange, chunk []byte, isLast bool) {
 		download.stream.End()
 		return
 	}
-	download.deadline = time.Now().Add(downloadTimeout)
+	download.renewDeadline(time.Now())
 	w.downloads = append(w.downloads, download)
 }
 

@@ -1,0 +1,18 @@
+# MEDIA-601: Resumed and slow downloads of clips
+
+**Found by** an independent test of the fixes of access, caches and clips.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `curl -L -C -` at a router joined two files if the show had ended in between | A router refused ranges only while the clip grew. The final file has a longer `sidx`, which moves every offset. | `Range: bytes=N-` at a router gets the whole file, unless `If-Range` or `version` names it. That covers thinning and `latest` too. |
+| An outage of the store of 3 s aborted a download at 128 kbit/s | The 30 s counted from the last chunk, and so included the wait for the viewer. | They count from the first failed read. |
+| A download at 64 kbit/s was aborted without a fault | The minute without progress was renewed per chunk of 0.5 to 1 MB. | Any sent byte renews it. |
+
+**Rejected.** Refusing every range at a router: a client that reads a finished file in bounded ranges could no longer use its URL.
+
+**Cost.** `curl -C -` exits with 33 at a router, even if the file has not changed. It resumes at the redirect's URL.
+
+**Remains.** A client that sends bounded ranges to the router without a validator can still join two files, unless it compares their lengths.
+The standard server reports progress only per chunk.
+
+**Tests.** `TestResumptionThroughTheRouterNeedsAValidatorAfterTheEnd`, and `internal/archive/replay/slow_download_test.go`.
