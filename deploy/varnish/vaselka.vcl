@@ -99,10 +99,18 @@ sub vcl_hash {
     return (lookup);
 }
 
+# With this, the edge serves a cache outside /cdn/, and shares its capacity for recordings by X-Forwarded-For.
+sub add_verifier_secret {
+    set bereq.http.Vaselka-Verifier-Secret = "SECRET_OF_THE_EDGES_CDN_SECRET_FILE";
+}
+
+sub vcl_pipe {
+    call add_verifier_secret;
+}
+
 sub vcl_backend_fetch {
-    set bereq.http.Vaselka-CDN-Secret = "SECRET_OF_THE_EDGES_CDN_SECRET_FILE";
-    # Without this, the edge serves a cache only below /cdn/.
-    set bereq.http.Vaselka-Verifier-Secret = bereq.http.Vaselka-CDN-Secret;
+    call add_verifier_secret;
+    set bereq.http.Vaselka-CDN-Secret = bereq.http.Vaselka-Verifier-Secret;
     # A request below /long-hold is held for up to 3 s, and is outside P3.
     if (bereq.url ~ "\.m3u8\?_HLS_msn=|/authorize$" && bereq.url !~ "^(/t/[^/?]+)?/long-hold/") {
         # The edge holds a request for up to 400 ms. The authorization and the playlist share the promised 600 ms.

@@ -21,6 +21,8 @@ func TestVarnishReadsNoClipAheadOfItsViewer(t *testing.T) {
 	sentSizes := make(chan int, 1)
 	backend := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		assert.Empty(t, request.Header.Get(cdn.SecretHeader), "the edge must take the connection for a viewer's")
+		assert.Equal(t, cdnSecret, request.Header.Get("Vaselka-Verifier-Secret"), "the edge must trust X-Forwarded-For")
+		assert.Equal(t, "127.0.0.1", request.Header.Get("X-Forwarded-For"))
 		writer.Header().Set("Content-Length", strconv.Itoa(clipSize))
 		chunk, sentSize := make([]byte, 1<<20), 0
 		for ; sentSize < clipSize; sentSize += len(chunk) {

@@ -24,7 +24,7 @@ func (s *session) startReplayRequest(stream httpserver.Stream, request *httpserv
 		shared.isMedia, shared.isReusable = slices.Contains([]string{".m4s", ".mp4", ".jpg", ".vtt"}, path.Ext(target.Resource)), true
 	}
 	parsed, copied := frontend.NewReplayRequest(request, target, entry.ID), *request
-	parsed.Client = clientshare.Client{Source: clientshare.IdentifySource(s.connection.ReadPeerAddress()), Connection: s}
+	parsed.Client = s.identifyClient(request)
 	// A recording has no writer whose barriers state the channel's privacy, so only a recent catalog allows it.
 	// A download outlasts its token's expiry, but no change of access.
 	parsed.CheckAccess = func() *httpserver.Response {
@@ -48,6 +48,15 @@ func (s *session) startReplayRequest(stream httpserver.Stream, request *httpserv
 		return refusal
 	}
 	return s.shard.replay.ServeRequest(stream, parsed)
+}
+
+// identifyClient returns the client whose share request uses. A verifying cache names its viewer, whose clip it pipes.
+func (s *session) identifyClient(request *httpserver.Request) clientshare.Client {
+	address := s.connection.ReadPeerAddress()
+	if _, isVerifier := s.shard.edge.channels.config.CDN.Secrets.FindName(request.VerifierSecret); isVerifier {
+		address = frontend.FindForwardedClient(s.connection, request)
+	}
+	return clientshare.Client{Source: clientshare.IdentifySource(address), Connection: s}
 }
 
 // readWorkerLink returns the link with one worker's share of its rate.

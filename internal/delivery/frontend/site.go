@@ -143,3 +143,16 @@ func (s *corsStream) buildHead(head *httpserver.Head) *httpserver.Head {
 	}
 	return httpserver.NewHead(head.Status(), fields)
 }
+
+// FindForwardedClient returns the client of a request from an authenticated proxy, which need not be in Site.TrustedProxies.
+func FindForwardedClient(connection httpserver.Connection, request *httpserver.Request) netip.Addr {
+	if site, isSite := connection.(*siteConnection); isSite && site.client != site.peer {
+		return site.client
+	}
+	// Only the last entry is the proxy's own.
+	lastEntry := request.ForwardedFor[strings.LastIndexByte(request.ForwardedFor, ',')+1:]
+	if client, err := netip.ParseAddr(strings.TrimSpace(lastEntry)); err == nil {
+		return client
+	}
+	return connection.ReadPeerAddress()
+}
