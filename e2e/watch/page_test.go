@@ -201,12 +201,17 @@ func testPageSuspension(t *testing.T, page *browser.Browser) {
 	for _, setSuspended := range []func(bool){func(bool) { clickButton(t, page, "pause-button") }, setHidden} {
 		setSuspended(true)
 		harness.WaitForText(t, page, "state", "PAUSED")
-		assert.Zero(t, harness.EvaluateScript[int](t, page, `new Promise((resolve) => {
+		excessURLs := harness.EvaluateScript[[]string](t, page, `new Promise((resolve) => {
 			const startTime = performance.now();
 			performance.clearResourceTimings();
-			setTimeout(() => resolve(performance.getEntriesByType("resource").filter((entry) => 
-				entry.startTime > startTime && !(entry.name.endsWith("/authorize") && !document.hidden)).length), 1000);
-		})`), "requests in a second, other than the access checks of a visible picture")
+			setTimeout(() => {
+				// A visible picture has one access check a second at the router, and at most one at an edge. Timers can be late.
+				let allowedCount = document.hidden ? 0 : 2 * (Math.floor((performance.now() - startTime) / 1000) + 1);
+				resolve(performance.getEntriesByType("resource")
+					.filter((entry) => entry.startTime > startTime && !(entry.name.endsWith("/authorize") && allowedCount-- > 0)).map((entry) => entry.name));
+			}, 1000);
+		})`)
+		assert.Empty(t, excessURLs, "requests in a second, beyond the access checks of a visible picture")
 		assert.Positive(t, harness.EvaluateScript[int](t, page, "video.videoHeight"), "the picture stays")
 		setSuspended(false)
 		harness.WaitForLivePicture(t, page)

@@ -89,9 +89,23 @@ func FuzzRewriteSegment(f *testing.F) {
 	initSection := buildSpliceInitSection(f)
 	f.Add(buildSegment("first", "key", testSilentFrame), []byte("sets"))
 	f.Fuzz(func(t *testing.T, segment, parameterSets []byte) {
-		_, readErr := ReadFragments(initSection, segment)
-		if _, err := (Splice{parameterSets, testSilentFrame}).RewriteSegment(initSection, segment); err == nil {
-			require.NoError(t, readErr)
+		spliced, err := Splice{parameterSets, testSilentFrame}.RewriteSegment(initSection, segment)
+		if err != nil {
+			return
 		}
+		listPictures := func(segment, prefix []byte) (pictures []string) {
+			fragments, err := ReadFragments(initSection, segment)
+			require.NoError(t, err)
+			for _, fragment := range fragments {
+				for _, frame := range fragment.Video {
+					if frame.IsKeyframe || pictures == nil {
+						frame.Data = slices.Concat(prefix, frame.Data)
+					}
+					pictures = append(pictures, string(frame.Data))
+				}
+			}
+			return pictures
+		}
+		require.Equal(t, listPictures(segment, parameterSets), listPictures(spliced, nil))
 	})
 }
