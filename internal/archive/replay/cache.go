@@ -43,7 +43,14 @@ func newCache(maxSize int, lifetime time.Duration) *cache {
 func loadCached[Value any](ctx context.Context, c *cache, key any, load func(context.Context) (Value, int, error)) (Value, error) {
 	entry, isNew := c.findOrAddEntry(key)
 	if isNew {
-		entry.value, entry.size, entry.err = load(ctx)
+		// Other requests share the result, so only the deadline of ctx ends the load.
+		loadContext := context.WithoutCancel(ctx)
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			var cancel context.CancelFunc
+			loadContext, cancel = context.WithDeadline(loadContext, deadline)
+			defer cancel()
+		}
+		entry.value, entry.size, entry.err = load(loadContext)
 		c.completeEntry(entry)
 	}
 	select {

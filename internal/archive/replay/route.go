@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -25,7 +26,9 @@ func (s *Service) Route(ctx context.Context, original frontend.ReplayRequest, se
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	response, err := s.buildRoute(ctx, original, selectBaseURLs)
-	if err != nil {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		response = frontend.RouterReplayOverloadedResponse
+	} else if err != nil {
 		response = s.describeError(err)
 	}
 	s.countResponse(response)

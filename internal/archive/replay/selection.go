@@ -190,7 +190,11 @@ func (s *Service) waitForRecording(
 			retrySeconds := int(min(remaining, maxClipDuration).Seconds()) + 1
 			return nil, refusal{frontend.NewError(http.StatusConflict, message, httpserver.Field{Name: "Retry-After", Value: strconv.Itoa(retrySeconds)})}
 		}
-		time.Sleep(pollInterval)
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 		s.states.expireEntry(recording.ID, pollInterval)
 		if recording, err = s.readRecording(ctx, recording.ID); err == nil {
 			date, err = findDate(recording)

@@ -24,6 +24,8 @@ var (
 	NoArchiveResponse = NewNotFound(ReasonNotRecorded, "this node serves no recordings, because it has no --archive-url")
 	// StaleCatalogResponse answers a request for a recording at a node that may have missed a deletion or a change of access.
 	StaleCatalogResponse = NewRetryLater(ReasonUnconfirmed, "this node cannot confirm the channel's access rules")
+	// RouterReplayOverloadedResponse answers a request for a recording that has yielded to other clients at a router.
+	RouterReplayOverloadedResponse = NewRetryLater(ReasonOverloaded, "this router has too many requests for recordings")
 	// NoSuchChannelResponse answers a request for a recording of a channel that is not in the catalog.
 	NoSuchChannelResponse = NewNotFound(ReasonNoSuchChannel, "the channel does not exist")
 )

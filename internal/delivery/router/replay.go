@@ -11,38 +11,40 @@ import (
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/clientshare"
 	"vaselka/internal/transport/httpserver"
 )
 
 // maxReplayLookupCount bounds the requests that wait for the archive. They share no budget with live viewers.
 const maxReplayLookupCount = 4096
 
-var replayOverloadedResponse = frontend.NewRetryLater(frontend.ReasonOverloaded, "this router has too many requests for recordings")
-
-// ReplayRouter answers a request for a recording, and may block. selectBaseURLs returns /replay/{channel}/ on a primary
+// ReplayRouter answers a request for a recording, and may block until ctx ends. selectBaseURLs returns /replay/{channel}/ on a primary
 // and usually a backup pathway, or nothing.
 type ReplayRouter func(ctx context.Context, request frontend.ReplayRequest, selectBaseURLs func() []string) *httpserver.Response
 
 // NewReplayEndpoint returns the endpoint for frontend.ReplayPathPrefix. route is nil without an archive. It counts its own
 // responses, because a 503 in the router's count pages for a lack of edges.
 func (r *Router) NewReplayEndpoint(route ReplayRouter) httpserver.Endpoint {
-	semaphore := make(chan struct{}, maxReplayLookupCount)
+	limiter := clientshare.NewLimiter(maxReplayLookupCount)
 	return func(request *httpserver.Request, respond func(*httpserver.Response)) {
-		select {
-		case semaphore <- struct{}{}:
-		default:
-			respond(replayOverloadedResponse)
+		ctx, release := limiter.Admit(request.Client)
+		if ctx.Err() != nil {
+			respond(frontend.RouterReplayOverloadedResponse)
 			return
 		}
 		copied := *request
 		go func() {
-			defer func() { <-semaphore }()
-			respond(r.routeReplay(&copied, route))
+			response := r.routeReplay(ctx, &copied, route)
+			if ctx.Err() != nil {
+				response = frontend.RouterReplayOverloadedResponse
+			}
+			release()
+			respond(response)
 		}()
 	}
 }
 
-func (r *Router) routeReplay(request *httpserver.Request, route ReplayRouter) *httpserver.Response {
+func (r *Router) routeReplay(ctx context.Context, request *httpserver.Request, route ReplayRouter) *httpserver.Response {
 	if route == nil {
 		return frontend.NoArchiveResponse
 	}
@@ -72,7 +74,7 @@ func (r *Router) routeReplay(request *httpserver.Request, route ReplayRouter) *h
 	viewer := &playlistRequest{
 		Target: target, query: url.Values{"location": query["location"], fromParameter: query[fromParameter]}, isTLS: isClientOnTLS(request, r.config.IsBehindTLSProxy),
 	}
-	return route(context.Background(), frontend.NewReplayRequest(request, target, channelID), func() []string {
+	return route(ctx, frontend.NewReplayRequest(request, target, channelID), func() []string {
 		// A cache may hold a clip back until it has all of it.
 		if path.Base(target.Resource) != frontend.ClipName {
 			if baseURLs := r.locateRecordings(viewer, r.selectPathways(viewer)); len(baseURLs) > 0 {

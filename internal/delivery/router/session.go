@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"vaselka/internal/cluster/topology"
@@ -14,6 +15,7 @@ import (
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/clientshare"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -62,6 +64,9 @@ func (*session) Close() {}
 func (s *session) ServeRequest(stream httpserver.Stream, request *httpserver.Request) {
 	if s.servePageWithPreconnect(stream, request) {
 		return
+	}
+	if strings.Contains(request.Path, frontend.ReplayPathPrefix) {
+		request.Client = clientshare.Client{Source: clientshare.IdentifySource(s.connection.ReadPeerAddress()), Connection: s}
 	}
 	target, response, isPlayback := s.Dispatch(stream, request)
 	if isPlayback {

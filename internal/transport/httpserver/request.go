@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"vaselka/internal/transport/clientshare"
 )
 
 // forwardedTLSPattern matches a Forwarded field (RFC 7239) whose first element, which describes the client, names https.
@@ -38,6 +40,9 @@ type Request struct {
 	// The request reached this machine between EarliestArrival and LatestArrival.
 	EarliestArrival time.Time
 	LatestArrival   time.Time
+
+	// Client is for an Endpoint that shares a limited resource. The session that dispatches to it sets this.
+	Client clientshare.Client
 
 	contentLengths []string
 	// joined holds the lists of the fields that were repeated.
