@@ -8,6 +8,9 @@
 | An outage of the store of 3 s aborted a download at 128 kbit/s | The 30 s counted from the last chunk, and so included the wait for the viewer. | They count from the first failed read. |
 | A download at 64 kbit/s was aborted without a fault | The minute without progress was renewed per chunk of 0.5 to 1 MB. | Any sent byte renews it. |
 
+The first version would have broken seeks in mpv, which returns to the router with such ranges, as ffmpeg does, under another `User-Agent`. Any client other than a browser
+that opens a clip with `bytes=0-` now gets the cacheable redirect.
+
 **Rejected.** Refusing every range at a router: a client that reads a finished file in bounded ranges could no longer use its URL.
 
 **Cost.** `curl -C -` exits with 33 at a router, even if the file has not changed. It resumes at the redirect's URL.

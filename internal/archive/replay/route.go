@@ -40,6 +40,12 @@ func (s *Service) countResponse(response *httpserver.Response) {
 	s.sentSize.Add(float64(max(response.BodySize(), 0)))
 }
 
+// mayUseLibavformat also recognizes players that give it another User-Agent, such as mpv, by the range with which it opens a file.
+// A browser seeks at the redirect's URL by itself, and would keep a cacheable redirect for later visits.
+func mayUseLibavformat(request *request) bool {
+	return frontend.IsFFmpeg(request.UserAgent) || request.Range == "bytes=0-" && !strings.HasPrefix(request.UserAgent, "Mozilla/")
+}
+
 // pinClip makes request name one file: it gives a clip of a running show the end of its newest media, and any clip its version.
 func (s *Service) pinClip(ctx context.Context, recording *archive.Recording, request *request) (err error) {
 	isGrowing := false
@@ -119,7 +125,7 @@ func (s *Service) buildRouteFromState(
 	// The name is one of fixedNames, and the query is escaped.
 	location := httpserver.Field{Name: "Location", Value: baseURLs[0] + request.name + request.formatQuery()}
 	caching := frontend.NoStoreField
-	if request.kind == kindClip && frontend.IsFFmpeg(request.UserAgent) {
+	if request.kind == kindClip && mayUseLibavformat(request) {
 		caching = keepRedirectField
 	}
 	return httpserver.NewResponse(http.StatusFound, []httpserver.Field{location, caching, frontend.AllowOriginField}), nil
