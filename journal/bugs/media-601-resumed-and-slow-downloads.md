@@ -9,7 +9,8 @@
 | A download at 64 kbit/s was aborted without a fault | The minute without progress was renewed per chunk of 0.5 to 1 MB. | Any sent byte renews it. |
 
 The first version would have broken seeks in mpv, which returns to the router with such ranges, as ffmpeg does, under another `User-Agent`. Any client other than a browser
-that opens a clip with `bytes=0-` now gets the cacheable redirect.
+that opens a clip with `bytes=0-` now gets the cacheable redirect. Against a server that delays each response by 1.1 s, ffmpeg 5.1 and mpv kept it only with `max-age` as the
+first directive, so the earlier `private, max-age=86400` had not worked. Chromium seeks at the redirect's URL.
 
 **Rejected.** Refusing every range at a router: a client that reads a finished file in bounded ranges could no longer use its URL.
 

@@ -112,8 +112,8 @@ func TestGrowingClipIsNotResumedThroughTheRouter(t *testing.T) {
 	assert.Equal(t, http.StatusOK, f.fetchRange(name, "bytes=1000-").status)
 	name, fields := f.fetchRedirect(frontend.ReplayRequest{Range: "bytes=0-", UserAgent: "Lavf/59.27.100"})
 	assert.Equal(t, http.StatusPartialContent, f.fetchRange(name, "bytes=1000-").status)
-	assert.Contains(t, fields.Get("Cache-Control"), "private, max-age=", "ffmpeg keeps the redirect for its seeks")
-	for userAgent, expected := range map[string]string{"libmpv": "private, max-age=", "Mozilla/5.0": "no-store"} {
+	assert.Contains(t, fields.Get("Cache-Control"), "max-age=86400, private", "ffmpeg keeps the redirect for its seeks")
+	for userAgent, expected := range map[string]string{"libmpv": "max-age=86400, private", "Mozilla/5.0": "no-store"} {
 		_, fields = f.fetchRedirect(frontend.ReplayRequest{Range: "bytes=0-", UserAgent: userAgent})
 		assert.Contains(t, fields.Get("Cache-Control"), expected, userAgent)
 	}

@@ -17,7 +17,8 @@ import (
 const unknownVersion = "unknown"
 
 // keepRedirectField makes ffmpeg seek in the file that it has opened. It requests each range from the router otherwise.
-var keepRedirectField = httpserver.Field{Name: "Cache-Control", Value: "private, max-age=86400"}
+// ffmpeg 5.1 reads max-age only as the first directive.
+var keepRedirectField = httpserver.Field{Name: "Cache-Control", Value: "max-age=86400, private"}
 
 var errNoEdge = refusal{frontend.NewRetryLater(frontend.ReasonOverloaded, "no edge is available")}
 
