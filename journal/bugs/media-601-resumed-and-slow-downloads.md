@@ -5,6 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | `curl -L -C -` at a router joined two files if the show had ended in between | A router refused ranges only while the clip grew. The final file has a longer `sidx`, which moves every offset. | `Range: bytes=N-` at a router gets the whole file, unless `If-Range` or `version` names it. That covers thinning and `latest` too. |
+| `wget -c` still did so after that fix | It skips the start of a whole file that answers its range. | It gets 412 for a range of another version. |
 | An outage of the store of 3 s aborted a download at 128 kbit/s | The 30 s counted from the last chunk, and so included the wait for the viewer. | They count from the first failed read. |
 | A download at 64 kbit/s was aborted without a fault | The minute without progress was renewed per chunk of 0.5 to 1 MB. | Any sent byte renews it. |
 
@@ -19,4 +20,4 @@ first directive, so the earlier `private, max-age=86400` had not worked. Chromiu
 **Remains.** A client that sends bounded ranges to the router without a validator can still join two files, unless it compares their lengths.
 The standard server reports progress only per chunk.
 
-**Tests.** `TestResumptionThroughTheRouterNeedsAValidatorAfterTheEnd`, and `internal/archive/replay/slow_download_test.go`.
+**Tests.** `TestWgetGetsNoWholeFileForARangeOfAnotherVersion`, `TestResumptionThroughTheRouterNeedsAValidatorAfterTheEnd`, and `internal/archive/replay/slow_download_test.go`.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc64"
 	"net/http"
+	"strings"
 	"time"
 
 	"vaselka/internal/archive"
@@ -293,6 +294,9 @@ func (c *clip) buildResponse(request *request) (_ *httpserver.Response, start, e
 		httpserver.Field{Name: "Access-Control-Expose-Headers", Value: "Vaselka-Start-Date"})
 	start, end, isRange := httpserver.ParseRange(request.Range, size)
 	switch {
+	case isRange && start > 0 && !c.isExpectedBy(request) && strings.HasPrefix(request.UserAgent, "Wget/"):
+		// Wget would skip the start of a whole file, and append the remainder to the other version.
+		return frontend.NewError(http.StatusPreconditionFailed, fmt.Sprintf("Range is %.40q, but may refer to another version of the clip: download it from its start", request.Range)), 0, 0
 	case !isRange || !c.isExpectedBy(request):
 		start, end = 0, size
 	case start >= end:

@@ -138,6 +138,20 @@ func TestResumptionThroughTheRouterNeedsAValidatorAfterTheEnd(t *testing.T) {
 	assert.Equal(t, original.body[1000:], f.resumeDownload(name, original.header.Get("ETag")).body)
 }
 
+func TestWgetGetsNoWholeFileForARangeOfAnotherVersion(t *testing.T) {
+	f := startFixture(t, "", newVariedLog(t))
+	for routedRange, expectedStatus := range map[string]int{"": http.StatusPartialContent, "bytes=1000-": http.StatusPreconditionFailed} {
+		name, _ := f.fetchRedirect(frontend.ReplayRequest{Range: routedRange})
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.baseURL+name, nil)
+		require.NoError(t, err)
+		request.Header = http.Header{"Range": {"bytes=1000-"}, "User-Agent": {"Wget/1.21.3"}}
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		assert.Equal(t, expectedStatus, response.StatusCode)
+	}
+}
+
 func TestKeptRungIsServedThroughThinning(t *testing.T) {
 	log := newLargeLog(t)
 	f := startFixture(t, "", log)
