@@ -44,6 +44,6 @@ One ffmpeg that sent the same stream over RTMP and SRT got dates within 1 ms of 
 ## What remains
 
 - A distant standby's connection is idle, so TCP starts slowly at the switch. At a full ladder's bitrate that takes several round trips. Sending video from the first sign of a failure would hide some of them.
-- [Equal coded frames align two streams](bugs/media-602-switch-repeats-frames.md). Without them and without clocks, nothing shows that one encoder has more latency. Comparing decoded audio could.
+- [Equal audio frames align two streams](bugs/media-602-switch-repeats-frames.md). Without them and without clocks, nothing shows that one encoder has more latency. Comparing decoded audio could.
 - A primary that is seconds late, but keeps completing parts, is not replaced.
 - A backup encoder that reconnects by itself for days joins the channel's next show. Health shows it, and `rotate-key` removes it.

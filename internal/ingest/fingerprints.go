@@ -4,11 +4,8 @@ import (
 	"hash/crc32"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-
 	"vaselka/internal/ingest/classifier"
 	"vaselka/internal/media"
-	"vaselka/internal/media/avc"
 	"vaselka/internal/origin/native"
 )
 
@@ -18,7 +15,8 @@ const (
 	maxHashedSize      = 512
 )
 
-// fingerprinter samples the frames of a host's stream for native.Signature. It has no I/O and no clock.
+// fingerprinter samples the audio frames of a host's stream for native.Signature. It has no I/O and no clock. Equal pictures prove no lag:
+// two encoders that start on the same still emit the same sequence, whenever they start.
 type fingerprinter struct {
 	// referenceDate is that of the newest picture, and dates the audio at referenceTime. It is zero until the first picture.
 	referenceDate time.Time
@@ -43,7 +41,6 @@ func (f *fingerprinter) addOutput(output *classifier.Output) {
 				f.reorderDelay = int64(frame.CompositionOffset)
 			}
 			f.referenceDate, f.referenceTime = frame.CaptureTime, frame.DecodeTime+f.reorderDelay
-			f.addSample(findFirstSlice(frame.Data, output.Format.Video[0].Codec), frame.CaptureTime)
 		case frame.Track == media.AudioTrack && !f.referenceDate.IsZero():
 			f.addSample(frame.Data, f.referenceDate.Add(media.TicksToDuration(frame.DecodeTime-f.referenceTime)))
 		}
@@ -55,20 +52,6 @@ func (f *fingerprinter) addSample(data []byte, date time.Time) {
 	if hash := crc32.ChecksumIEEE(data[:min(len(data), maxHashedSize)]); len(data) > 0 && hash%fingerprintDivisor == 0 {
 		f.samples = append(f.samples, frameSample{hash, date})
 	}
-}
-
-// findFirstSlice skips the NAL units that a container adds or removes, such as delimiters and parameter sets.
-func findFirstSlice(picture []byte, codec media.VideoCodec) []byte {
-	const h265NonSliceFlag = 0x40
-	if codec == media.VideoVP8 {
-		return picture
-	}
-	for _, unit := range avc.SplitUnits(picture, avc.LengthSize) {
-		if codec == media.VideoH265 && unit[0]&h265NonSliceFlag == 0 || codec == media.VideoH264 && avc.UnitType(unit) <= h264.NALUTypeIDR {
-			return unit
-		}
-	}
-	return nil
 }
 
 // takeFingerprints returns those since the previous call.

@@ -105,6 +105,9 @@ func (b *broadcast) alignStandby() {
 	encoderID, transitDelay := standby.conn.Hello.EncoderID, min(standby.roundTrip, maxCaptureMargin)/2
 	catchUp := standby.history.newest.CatchUp
 	standby.lag = measureLag(&b.session.history, &standby.history, correction, transitDelay, b.packager.FindStandbyLag(encoderID, catchUp))
+	if active := &b.session.history.newest; active.Lookahead > 0 && standby.conn.Hello.HasDates && standby.minKeyframeAge > 0 && standby.history.newest.IsEmpty() {
+		standby.lag = estimateLag(active, standby.inferSignature(active.Lookahead), correction)
+	}
 	b.packager.SetStandbyLag(encoderID, standby.lag, catchUp)
 }
 

@@ -25,7 +25,9 @@ func (c *channel) startClocklessHost(isBackup bool, firstHash uint32, showStartT
 }
 
 // startQueuedHost is startClocklessHost with a latency that falls with the time from the show's start to a frame's capture.
-func (c *channel) startQueuedHost(isBackup bool, firstHash uint32, showStartTime time.Time, getLatency func(time.Duration) time.Duration, estimatedDelay time.Duration) *liveHost {
+func (c *channel) startQueuedHost(isBackup bool, firstHash uint32, showStartTime time.Time, getLatency func(time.Duration) time.Duration, estimatedDelay time.Duration,
+	signatureEdits ...func(*native.Signature),
+) *liveHost {
 	h := &liveHost{host: &host{t: c.t, session: encoder.NewSession(c.name, rand.Uint64()|1, showStartTime)}}
 	config := native.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.Format(), SessionID: h.session.ID, IsBackup: isBackup, HasDates: true}
 	config.Format.Video, config.PeerDialer = config.Format.Video[:1], memnet.NewDialer(c.cluster.etcd.TLSConfig)
@@ -46,7 +48,11 @@ func (c *channel) startQueuedHost(isBackup bool, firstHash uint32, showStartTime
 			frame := h.session.BuildFrame(0, h.nextIndex)
 			frame.CaptureTime = time.Now().Add(-estimatedDelay)
 			fingerprints := []native.Fingerprint{{Hash: firstHash + uint32(h.nextIndex), Age: estimatedDelay}}
-			h.AddSignature(native.Signature{SourceDelay: delay, CatchUp: meter.Observe(frame.DecodeTime, frame.CaptureTime), Fingerprints: fingerprints})
+			signature := native.Signature{SourceDelay: delay, CatchUp: meter.Observe(frame.DecodeTime, frame.CaptureTime), Fingerprints: fingerprints}
+			for _, edit := range signatureEdits {
+				edit(&signature)
+			}
+			h.AddSignature(signature)
 			if h.WriteFrames(frame) != nil {
 				return
 			}
@@ -123,6 +129,31 @@ func TestBackupThatCatchesUpKeepsTheDates(t *testing.T) {
 				channel.requireAlignedSwitch(startTime)
 				records := channel.listRecords()
 				require.InDelta(t, latency, records[len(records)-1].SourceDelay, float64(100*time.Millisecond))
+			})
+		})
+	}
+}
+
+func TestSwitchToAnIngestNodeWithoutSignaturesRepeatsNoFrame(t *testing.T) {
+	const latency = media.AssumedSourceDelay + 800*time.Millisecond
+	// Such a node includes the lookahead over RTMP, and omits it over SRT.
+	for _, backupEstimate := range []time.Duration{latency, media.AssumedSourceDelay} {
+		t.Run(backupEstimate.String(), func(t *testing.T) {
+			t.Parallel()
+			memnet.RunTest(t, func(t *testing.T) {
+				channel, startTime := startCluster(t).createChannel(t), time.Now()
+				getLatency := func(time.Duration) time.Duration { return latency }
+				primary := channel.startQueuedHost(false, 0, startTime, getLatency, latency, func(signature *native.Signature) { signature.Lookahead = latency - media.AssumedSourceDelay })
+				backup := channel.startQueuedHost(true, 0, startTime, getLatency, backupEstimate, func(signature *native.Signature) { *signature = native.Signature{} })
+				time.Sleep(time.Until(startTime.Add(5600*time.Millisecond + latency)))
+				primary.Abort()
+				backup.waitUntilOnAir()
+				time.Sleep(2 * time.Second)
+				frames := channel.listFrames()
+				index := slices.IndexFunc(frames, func(frame encoder.FrameInfo) bool { return frame.SessionID == backup.session.ID })
+				require.Greater(t, frames[index].Index, frames[index-1].Index)
+				records := channel.listRecords()
+				require.InDelta(t, latency, records[len(records)-1].SourceDelay, float64(native.OfferInterval+50*time.Millisecond))
 			})
 		})
 	}

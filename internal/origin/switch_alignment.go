@@ -64,7 +64,7 @@ func (h *fingerprintHistory) getEndTime() time.Time {
 	return h.fingerprints[len(h.fingerprints)-1].captureTime
 }
 
-// indexUniqueFrames returns capture times by hash. It omits the frames that recur, as those of a still or of silence do.
+// indexUniqueFrames returns capture times by hash. It omits the frames that recur, as those of silence do.
 func (h *fingerprintHistory) indexUniqueFrames() map[uint32]time.Time {
 	counts, captureTimes := map[uint32]int{}, map[uint32]time.Time{}
 	for _, fingerprint := range h.fingerprints {
@@ -93,14 +93,27 @@ func measureLag(active, standby *fingerprintHistory, activeCorrection, transitDe
 	}
 	isDifferent := min(len(activeTimes), len(standbyTimes)) >= minMatchCount && min(active.measureSpan(), standby.measureSpan()) > maxStandbyLag+time.Second &&
 		active.getEndTime().Sub(standby.getEndTime()).Abs() < time.Second
-	switch {
-	case previousLag != 0 && !isDifferent:
+	if previousLag != 0 && !isDifferent {
 		return previousLag
-	case active.newest.Lookahead > 0 && active.newest.Lookahead == standby.newest.Lookahead:
-		// Encoders with the same settings have the same delay, whichever of them is known to encode live or has a clock.
-		return active.newest.SourceDelay.Duration + activeCorrection - standby.newest.SourceDelay.Duration
 	}
-	return 0
+	return estimateLag(&active.newest, &standby.newest, activeCorrection)
+}
+
+// estimateLag returns the lag of a standby that shares no frame with active. A lookahead that its estimated source delay omits may be
+// a live encoder's, so it counts, up to the broadcast's delay. The result is never negative, because active may be a recording.
+func estimateLag(active, standby *native.Signature, activeCorrection time.Duration) time.Duration {
+	if active.Lookahead == 0 || standby.SourceDelay.IsMeasured || standby.IsEmpty() {
+		return 0
+	}
+	delay := min(active.SourceDelay.Duration+activeCorrection, media.AssumedSourceDelay+standby.Lookahead)
+	return max(delay-standby.SourceDelay.Duration, 0)
+}
+
+// inferSignature describes a standby whose ingest node sends no signature, as during an upgrade from e70ce452. A keyframe is first
+// offered within native.OfferInterval of its source delay. The encoder is assumed to have lookahead.
+func (s *standbyStream) inferSignature(lookahead time.Duration) *native.Signature {
+	delay := max(s.minKeyframeAge-native.OfferInterval, media.AssumedSourceDelay)
+	return &native.Signature{SourceDelay: media.SourceDelay{Duration: delay}, Lookahead: lookahead}
 }
 
 // selectDelayCorrection returns what is added to the standby's source delay, so that it continues the broadcast's dates. A measured

@@ -43,13 +43,29 @@ func TestLagIsMeasuredFromFramesThatOccurOnce(t *testing.T) {
 	assert.Equal(t, previousLag, measureLag(new(fingerprintHistory), standby, 0, 0, previousLag), "new writer")
 }
 
-func TestEncodersWithTheSameLookaheadHaveTheSameDelay(t *testing.T) {
-	build := func(sign int, sourceDelay, lookahead time.Duration) *fingerprintHistory {
-		return buildHistory(0, native.Signature{SourceDelay: media.SourceDelay{Duration: sourceDelay}, Lookahead: lookahead}, func(index int) int { return sign * index })
+func TestLagWithoutSharedFramesIsTheOmittedLookahead(t *testing.T) {
+	const millisecond = time.Millisecond
+	describe := func(sourceDelay, lookahead time.Duration) native.Signature {
+		return native.Signature{SourceDelay: media.SourceDelay{Duration: sourceDelay * millisecond}, Lookahead: lookahead * millisecond}
 	}
-	active := build(1, 1300*time.Millisecond, time.Second)
-	assert.Equal(t, time.Second, measureLag(active, build(-1, media.AssumedSourceDelay, time.Second), 0, 0, 0))
-	assert.Zero(t, measureLag(active, build(-1, media.AssumedSourceDelay, 2*time.Second), 0, 0, 0), "a recording declares a lookahead too")
+	live, measured := describe(1300, 1000), describe(400, 1000)
+	measured.SourceDelay.IsMeasured = true
+	for name, test := range map[string]struct {
+		active, standby native.Signature
+		expected        time.Duration
+	}{
+		"equal lookahead":          {live, describe(300, 1000), time.Second},
+		"shorter lookahead":        {live, describe(300, 700), 700 * millisecond},
+		"longer lookahead":         {live, describe(300, 2000), time.Second},
+		"no lookahead":             {live, describe(300, 0), 0},
+		"lookahead in the delay":   {live, describe(1000, 700), 0},
+		"standby with a clock":     {live, measured, 0},
+		"standby without a frame":  {live, native.Signature{}, 0},
+		"recording, then live OBS": {describe(300, 1000), live, 0},
+	} {
+		active, standby := buildHistory(0, test.active, func(index int) int { return index }), &fingerprintHistory{newest: test.standby}
+		assert.Equal(t, test.expected, measureLag(active, standby, 0, 0, 0), name)
+	}
 }
 
 func TestCorrectionKeepsAMeasuredDelayAndTheLeastEstimate(t *testing.T) {

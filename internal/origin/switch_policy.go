@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"time"
 
 	"vaselka/internal/origin/native"
@@ -47,6 +48,8 @@ type standbyStream struct {
 	resumptionTime time.Time
 	roundTrip      time.Duration
 	history        fingerprintHistory
+	// minKeyframeAge is the least age of an offered keyframe, or 0.
+	minKeyframeAge time.Duration
 	// lag is the result of measureLag.
 	lag time.Duration
 }
@@ -59,6 +62,9 @@ func (s *standbyStream) recordOffer(offer native.Offer, now time.Time) {
 	}
 	s.offer, s.offerTime = offer, now
 	s.history.addSignature(offer.Signature, now)
+	for _, keyframe := range offer.Keyframes {
+		s.minKeyframeAge = min(cmp.Or(s.minKeyframeAge, keyframe.Age), keyframe.Age)
+	}
 }
 
 // selectSwitchEntry returns the entry from which the standby must take over, at the time of its newest offer. There is none until
