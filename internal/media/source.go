@@ -20,6 +20,9 @@ type DateClock struct {
 	// BootID names the writer's process, whose monotonic clock read 0 at ZeroTimeMilliseconds on that wall clock. Both are 0 if they are unknown.
 	BootID               uint64 `json:"boot_id,omitempty,string"`
 	ZeroTimeMilliseconds int64  `json:"zero_time_milliseconds,omitempty"`
+	// MinSkew and MaxSkew are the extremes of how far that wall clock was ahead of the other origins', and of 0.
+	MinSkew time.Duration `json:"min_skew_nanoseconds,omitempty"`
+	MaxSkew time.Duration `json:"max_skew_nanoseconds,omitempty"`
 }
 
 // Supersedes reports whether the source has replaced an encoder whose newest part has committedSequence, or 0 if it has none.

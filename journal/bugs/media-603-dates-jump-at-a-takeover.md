@@ -20,3 +20,17 @@ After a restart of all origins, nobody has met the writer's process. Its node's 
 **Limit.** A writer that restarts with a wrong clock and succeeds itself has nothing to compare that clock with.
 
 **Tests.** `TestSuccessorContinuesTheDatesWhateverTheClocksRead`, `TestWritersProcessClockIsIndependentOfWallClocks` and `TestArbiterPassesOnTheClockOfALostRegionsWriter`.
+
+## Regression: a clock that is always a little ahead
+
+**Found by** an independent test of the fix. The writer's clock was always 5 s ahead, and all origins restarted after 6 s. The dates stepped back by 5 s.
+
+**Cause.** An offset below the outage always gives a shorter outage if it is taken for new, so it was never believed.
+
+**Fix.** The record and the log state carry the least and the greatest skew of the writer's wall clock against the other origins. An offset within 400 ms of either was the writer's too.
+
+**Rejected.** Believing every offset below a limit: a node that restarts with a smaller error would shift the dates again.
+
+**Cost.** None while the clocks agree, and a few bytes per record otherwise. A record of e70ce452 has no skew, so the shorter outage still decides for it.
+
+**Test.** The cases `restarted…` of `TestSuccessorContinuesTheDatesWhateverTheClocksRead`.

@@ -35,6 +35,7 @@ type recordedClock struct {
 	// These are as in media.DateClock.
 	bootID               uint64
 	zeroTimeMilliseconds int64
+	minSkew, maxSkew     time.Duration
 }
 
 func (r offsetRange) add(offset time.Duration) offsetRange {
@@ -64,6 +65,11 @@ func (p *Packager) describeClock() recordedClock {
 	if zeroTime, _ := clocks.findZeroTime(clocks.BootID); !zeroTime.IsZero() {
 		clock.bootID, clock.zeroTimeMilliseconds = clocks.BootID, zeroTime.Add(step).UnixMilli()
 	}
+	for nodeName, offset := range clocks.Offsets {
+		if skew := (step - offset).Round(time.Millisecond); nodeName != clocks.NodeName {
+			clock.minSkew, clock.maxSkew = min(clock.minSkew, skew), max(clock.maxSkew, skew)
+		}
+	}
 	return clock
 }
 
@@ -75,6 +81,7 @@ func (p *Packager) DescribeDateClock() media.DateClock {
 	}
 	return media.DateClock{
 		WriterName: clock.writerName, MinOffset: clock.offsets.lower, MaxOffset: clock.offsets.upper, BootID: clock.bootID, ZeroTimeMilliseconds: clock.zeroTimeMilliseconds,
+		MinSkew: clock.minSkew, MaxSkew: clock.maxSkew,
 	}
 }
 
@@ -85,6 +92,8 @@ func (c *recordedClock) visitFields(f *codec.Fields) {
 	f.Duration(4, &c.offsets.upper, time.Millisecond)
 	codec.Uint(f, 5, &c.bootID)
 	codec.Int(f, 6, &c.zeroTimeMilliseconds)
+	f.Duration(7, &c.minSkew, time.Millisecond)
+	f.Duration(8, &c.maxSkew, time.Millisecond)
 }
 
 // findRecordedClock returns that of the record which precedes this Packager, in its timeline or in a lost one.
@@ -92,7 +101,7 @@ func (p *Packager) findRecordedClock() recordedClock {
 	if lost := p.loadLostState(); lost != nil {
 		p.recordedClock = lost.recordedClock
 	} else if clock := p.config.InheritedSource.Clock; p.recordedClock.writerName == "" && clock.WriterName != "" {
-		p.recordedClock = recordedClock{clock.WriterName, offsetRange{true, clock.MinOffset, clock.MaxOffset}, clock.BootID, clock.ZeroTimeMilliseconds}
+		p.recordedClock = recordedClock{clock.WriterName, offsetRange{true, clock.MinOffset, clock.MaxOffset}, clock.BootID, clock.ZeroTimeMilliseconds, clock.MinSkew, clock.MaxSkew}
 	}
 	return p.recordedClock
 }
@@ -119,11 +128,16 @@ func (p *Packager) findMeasuredOffsets() offsetRange {
 }
 
 // isOffsetPlausible judges the offset of a wall clock that may have been set since it dated the record, as by a restart. Either that
-// offset was the writer's too, or the clocks agreed. The one that gives the shorter possible outage is believed.
+// offset was the writer's too, as it was if the writer has recorded it, or the clocks agreed. Otherwise the reading that gives the
+// shorter possible outage is believed.
 func (p *Packager) isOffsetPlausible(recorded recordedClock, offset time.Duration) bool {
+	isRecorded := func(skew time.Duration) bool { return skew != 0 && (offset-skew).Abs() <= minDateShift }
+	if offset == 0 || isRecorded(recorded.minSkew) || isRecorded(recorded.maxSkew) {
+		return true
+	}
 	minOffset, hasRecord := p.findMinInheritedOffset()
-	if offset == 0 || !hasRecord {
-		return offset == 0 || recorded.bootID == 0
+	if !hasRecord {
+		return recorded.bootID == 0
 	}
 	outageIfAgreed := recorded.offsets.upper - minOffset
 	return outageIfAgreed+offset >= -minDateShift && (offset < 0 || outageIfAgreed < -minDateShift)

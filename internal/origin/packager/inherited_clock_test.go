@@ -11,25 +11,34 @@ import (
 )
 
 func TestSuccessorContinuesTheDatesWhateverTheClocksRead(t *testing.T) {
-	const skew, outage, tolerance = 90 * time.Second, 20 * time.Second, 50 * time.Millisecond
+	const skew, smallSkew, outage, tolerance = 90 * time.Second, 5 * time.Second, 20 * time.Second, 50 * time.Millisecond
 	for name, test := range map[string]struct {
 		firstSkew, step, successorSkew, nextIngestSkew time.Duration
 		losesTimeline, losesRecords                    bool
 		// laterStep changes the first node's wall clock after its last record. With isProcessMeasured, the successor has met its process.
 		laterStep         time.Duration
 		isProcessMeasured bool
+		// peerOffsets is the first writer's measurement of other origins.
+		peerOffsets map[string]time.Duration
 	}{
-		"origins ahead of the ingest node":  {firstSkew: skew, successorSkew: skew},
-		"successor ahead":                   {successorSkew: skew},
-		"successor behind":                  {successorSkew: -skew},
-		"first writer corrected":            {firstSkew: skew, step: -skew},
-		"both new nodes ahead":              {successorSkew: skew, nextIngestSkew: skew},
-		"new timeline ahead":                {successorSkew: skew, nextIngestSkew: skew, losesTimeline: true},
-		"first node restarted ahead":        {laterStep: skew},
-		"first node restarted behind":       {laterStep: -skew},
-		"small step after the last record":  {step: skew, laterStep: -2 * time.Second, successorSkew: skew, isProcessMeasured: true},
-		"process measured without a record": {firstSkew: skew, laterStep: skew, losesTimeline: true, losesRecords: true, isProcessMeasured: true},
-		"all stores lost":                   {firstSkew: -skew, successorSkew: skew, nextIngestSkew: skew, losesTimeline: true, losesRecords: true},
+		"origins ahead of the ingest node":   {firstSkew: skew, successorSkew: skew},
+		"successor ahead":                    {successorSkew: skew},
+		"successor behind":                   {successorSkew: -skew},
+		"first writer corrected":             {firstSkew: skew, step: -skew},
+		"both new nodes ahead":               {successorSkew: skew, nextIngestSkew: skew},
+		"new timeline ahead":                 {successorSkew: skew, nextIngestSkew: skew, losesTimeline: true},
+		"first node restarted ahead":         {laterStep: skew},
+		"first node restarted behind":        {laterStep: -skew},
+		"small step after the last record":   {step: skew, laterStep: -2 * time.Second, successorSkew: skew, isProcessMeasured: true},
+		"process measured without a record":  {firstSkew: skew, laterStep: skew, losesTimeline: true, losesRecords: true, isProcessMeasured: true},
+		"restarted, always ahead":            {firstSkew: smallSkew, nextIngestSkew: -smallSkew, peerOffsets: map[string]time.Duration{"first": 0, "second": -smallSkew}},
+		"restarted, successor always behind": {successorSkew: -smallSkew, nextIngestSkew: -smallSkew, peerOffsets: map[string]time.Duration{"second": -smallSkew, "third": 0}},
+		"restarted, stepped before a record": {step: smallSkew, nextIngestSkew: -smallSkew, peerOffsets: map[string]time.Duration{"second": 0}},
+		"restarted without a record": {
+			successorSkew: -skew, nextIngestSkew: -skew, losesTimeline: true, losesRecords: true, peerOffsets: map[string]time.Duration{"second": -skew},
+		},
+		"restarted ahead beside a wrong peer": {laterStep: skew, peerOffsets: map[string]time.Duration{"second": 0, "third": -2 * skew}},
+		"all stores lost":                     {firstSkew: -skew, successorSkew: skew, nextIngestSkew: skew, losesTimeline: true, losesRecords: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			host := &movingHost{t: t, now: epoch, transitDelay: 2 * time.Millisecond}
@@ -40,8 +49,8 @@ func TestSuccessorContinuesTheDatesWhateverTheClocksRead(t *testing.T) {
 				require.NoError(t, err)
 			}
 			findZeroTime := func(uint64) (time.Time, time.Duration) { return epoch.Add(host.writerSkew - time.Hour), 0 }
-			first := packager.WriterClocks{NodeName: "first", ReadStep: func() time.Duration { return test.step }}
-			if test.laterStep != 0 {
+			first := packager.WriterClocks{NodeName: "first", Offsets: test.peerOffsets, ReadStep: func() time.Duration { return test.step }}
+			if test.laterStep != 0 || test.peerOffsets != nil {
 				first.BootID, first.FindZeroTime = 1, findZeroTime
 			}
 			startWriter(packager.Config{Clocks: first}, test.firstSkew)
