@@ -33,4 +33,6 @@ After a restart of all origins, nobody has met the writer's process. Its node's 
 
 **Cost.** None while the clocks agree, and a few bytes per record otherwise. A record of e70ce452 has no skew, so the shorter outage still decides for it.
 
+**Limit.** The dates still stepped in 2 of 51 runs. In the one that was traced, the successor started before it had measured the former writer's restarted node, so it had no offset to judge.
+
 **Test.** The cases `restarted…` of `TestSuccessorContinuesTheDatesWhateverTheClocksRead`.
