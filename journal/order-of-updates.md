@@ -44,5 +44,5 @@ The request's ID is then a hash of its content, so a repetition through any node
 | `e70ce452` | 168, 194, 203 | 312, 317, 328 | 0.57, 0.63, 0.52 | 0.37, 0.37, 0.34 |
 | With probes | 190, 231, 209 | 297, 367, 343 | 0.63, 0.61, 0.53 | 0.43, 0.44, 0.38 |
 
-Between regions, an order is wrong if a wall clock and the path's asymmetry both err by over 20 ms in the same direction. [Bids between regions](bugs/bids-between-regions-are-refused.md) has the reason and the measurements.
+Between regions, an order is wrong if a wall clock and the path's asymmetry both err by over 20 ms in the same direction. [Bids between regions](bugs/state-601-bids-between-regions-are-refused.md) has the reason and the measurements.
 The following was not measured. The first command on a connection waits for one probe, or for eight if the round trip exceeds 10 ms. A control node that fails delays the other nodes' commands for its channels once, by up to 500 ms.
