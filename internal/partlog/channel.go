@@ -155,7 +155,7 @@ func (c *channel) observeState(state State, revision int64) {
 func (c *channel) enterGeneration(previous State) {
 	n := c.node
 	if c.takeover != nil && c.isNamedAsWriter() {
-		n.observer.OnGenerationOpened(c.name, c.state, c.takeover.cause, c.takeover.finishTiming())
+		n.observer.OnGenerationOpened(c.name, c.state, c.takeover.cause, c.takeover.reason, c.takeover.finishTiming())
 	}
 	fencedDuration := c.takeover.measureFencedDuration()
 	c.takeover, c.finalReport, c.writerSeenAt, c.generationObservedAt = nil, nil, n.readClock(), n.readClock()
@@ -192,9 +192,9 @@ func (c *channel) advance() {
 	c.answerAcquisitions()
 	switch {
 	case c.isReleasing && c.finalReport.last == nil && c.state.Predecessor != nil:
-		c.propose(c.state.revertTimeline(c.releaseReason))
+		c.propose(c.state.revertTimeline(c.releaseReason), writeRelease)
 	case c.isReleasing:
-		c.propose(c.state.release(c.finalReport.last, c.releaseReason))
+		c.propose(c.state.release(c.finalReport.last, c.releaseReason), writeRelease)
 	case c.takeover != nil:
 		c.takeover.advance()
 	case c.writer != nil:
@@ -208,7 +208,7 @@ func (c *channel) canPropose() bool {
 }
 
 // propose replaces the observed state, unless a proposal is in flight. advance repeats it until it is observed.
-func (c *channel) propose(state State) {
+func (c *channel) propose(state State, cause WriteCause) {
 	if !c.canPropose() {
 		return
 	}
@@ -217,7 +217,7 @@ func (c *channel) propose(state State) {
 	if state.Generation > max(c.state.Generation, c.proposedGeneration) {
 		c.proposedGeneration, c.proposedAt = state.Generation, startedAt
 	}
-	swap := StateSwap{Channel: c.name, Revision: c.revision, Previous: c.state, Captions: state.unqueuedCaptions, ChannelRevision: c.findOldestChannelRevision()}
+	swap := StateSwap{Channel: c.name, Cause: cause, Revision: c.revision, Previous: c.state, Captions: state.unqueuedCaptions, ChannelRevision: c.findOldestChannelRevision()}
 	swap.Next, swap.Events = state.takeEvents(c.node.environment.WallTime())
 	c.node.environment.SwapState(swap, func(current State, revision int64, err error) {
 		c.isSwapping = false

@@ -194,17 +194,17 @@ func (n *testNode) WatchState(name string) {
 	}
 }
 
-func (n *testNode) UnwatchState(name string)                              { delete(n.isWatching, name) }
-func (*testNode) RequestBroadcastConfirmation()                           {}
-func (*testNode) RequestStateConfirmation()                               {}
-func (*testNode) ListEntries(Key) []Entry                                 { return nil }
-func (*testNode) ListPositions(Key) []EntryPosition                       { return nil }
-func (*testNode) OnWriterStarted(*Writer)                                 {}
-func (*testNode) OnHistoryLoaded(*Writer, []*media.Record)                {}
-func (n *testNode) OnWriterStalled(*Writer)                               { n.hasStalled = true }
-func (*testNode) OnWriterSuspended(*Writer, bool)                         {}
-func (*testNode) OnWriterStopped(*Writer, error)                          {}
-func (*testNode) OnGenerationOpened(string, State, Cause, TakeoverTiming) {}
+func (n *testNode) UnwatchState(name string)                                      { delete(n.isWatching, name) }
+func (*testNode) RequestBroadcastConfirmation()                                   {}
+func (*testNode) RequestStateConfirmation()                                       {}
+func (*testNode) ListEntries(Key) []Entry                                         { return nil }
+func (*testNode) ListPositions(Key) []EntryPosition                               { return nil }
+func (*testNode) OnWriterStarted(*Writer)                                         {}
+func (*testNode) OnHistoryLoaded(*Writer, []*media.Record)                        {}
+func (n *testNode) OnWriterStalled(*Writer)                                       { n.hasStalled = true }
+func (*testNode) OnWriterSuspended(*Writer, bool)                                 {}
+func (*testNode) OnWriterStopped(*Writer, error)                                  {}
+func (*testNode) OnGenerationOpened(string, State, Cause, Reason, TakeoverTiming) {}
 
 // acquire runs the cluster until the node has answered an Acquire.
 func (n *testNode) acquire(request AcquireRequest) (err error) {

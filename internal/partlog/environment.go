@@ -37,6 +37,7 @@ type Environment interface {
 // StateSwap replaces Previous, the state that a channel's key has at Revision, with Next.
 type StateSwap struct {
 	Channel        string
+	Cause          WriteCause
 	Revision       int64
 	Previous, Next State
 	// Events are those of the change. The same transaction adds them to the outbox.
@@ -61,5 +62,5 @@ type Observer interface {
 	OnWriterSuspended(writer *Writer, isSuspended bool)
 	OnWriterStopped(writer *Writer, reason error)
 	// OnGenerationOpened reports that a takeover made this node the writer, and how long its steps took.
-	OnGenerationOpened(channelName string, state State, cause Cause, timing TakeoverTiming)
+	OnGenerationOpened(channelName string, state State, cause Cause, reason Reason, timing TakeoverTiming)
 }

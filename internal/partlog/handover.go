@@ -120,6 +120,7 @@ func (c *channel) handleHandover(request *Message) {
 	}
 	if c.takeover == nil && request.Sender.isSameProcess(c.state.Members[0]) {
 		c.startTakeover(CauseHandover)
+		c.takeover.reason = request.Reason
 	} else if c.takeover == nil {
 		c.startTakeover(CauseAbandoned)
 	}

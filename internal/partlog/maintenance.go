@@ -102,7 +102,7 @@ func (w *Writer) changeMembers(level priority) bool {
 			successor = w.findIdleSuccessor()
 		}
 		if successor != nil {
-			w.sendToFollower(successor, &Message{Type: TypeHandover})
+			w.sendToFollower(successor, &Message{Type: TypeHandover, Reason: w.findChangeReason(level, true)})
 			return true
 		}
 		members := c.placeMembers(w.assessMember)
@@ -124,6 +124,7 @@ func (w *Writer) changeMembers(level priority) bool {
 		}
 	}
 	c.startTakeover(CauseStores)
+	c.takeover.reason = w.findChangeReason(level, false)
 	c.advance()
 	return true
 }

@@ -191,6 +191,8 @@ type Message struct {
 	IsReversed bool
 	// MemberClock, in a TypeFenceReply with Members, is what the clock of that process reads.
 	MemberClock time.Duration
+	// Reason is that of a TypeHandover from the writer.
+	Reason Reason
 }
 
 // visitFields defines the encoding of everything but Type and the record's payload.
@@ -226,6 +228,7 @@ func (m *Message) visitFields(f *codec.Fields) {
 	f.Bool(35, &m.HasOwnRecords)
 	f.Duration(45, &m.MemberClock, time.Microsecond)
 	codec.Int(f, 46, &m.GrantRequestedAt)
+	codec.Text(f, 60, &m.Reason)
 }
 
 func (m *Member) visitFields(f *codec.Fields) {

@@ -83,7 +83,7 @@ func (t *takeover) handleQueryReply(message *Message) {
 			t.witnessedAt = t.node.readClock()
 		}
 	case message.Status != StatusOK:
-		t.isWriterUnavailable = true
+		t.isWriterUnavailable, t.reason = true, cmp.Or(t.reason, reasonWriterStalled)
 	case (!t.isWriterUnavailable || t.isDistant() && t.cause != CauseHandover && t.reports == nil) && c.requestedChannelID() == c.state.ChannelID:
 		c.writerSeenAt = t.node.readClock()
 		c.cancelTakeover(&RemoteWriterError{NodeName: message.Sender.Name})

@@ -59,7 +59,7 @@ func (c *channel) sendRegionHandover() {
 	n, h := c.node, &c.regionHandover
 	if c.isHandingOverToRegion() && n.readClock()-h.sentAt >= probeInterval-TickInterval/2 {
 		h.sentAt = n.readClock()
-		n.send(h.successor.Name, &Message{Type: TypeHandover, Key: c.state.key(c.name), ViewerCount: c.roundViewerCount(), IsRegionUnfit: n.isRegionUnfit()})
+		n.send(h.successor.Name, &Message{Type: TypeHandover, Reason: reasonRegion, Key: c.state.key(c.name), ViewerCount: c.roundViewerCount(), IsRegionUnfit: n.isRegionUnfit()})
 	}
 }
 
@@ -109,7 +109,7 @@ func (t *takeover) acceptRequest(request *Message) {
 	if !request.Sender.isSameProcess(t.channel.state.Members[0]) {
 		t.delegatedAt = t.node.readClock()
 	} else if t.reports == nil {
-		t.cause, t.isWriterUnavailable = CauseHandover, true
+		t.cause, t.reason, t.isWriterUnavailable = CauseHandover, request.Reason, true
 		if request.IsRegionUnfit { // The writer may be unable to receive a query, but gets the seal on its own connection.
 			t.reachedAt = t.node.readClock()
 		}

@@ -283,7 +283,7 @@ func (w *Writer) maintainRegionLease() {
 	}
 	state := c.state
 	state.RegionLease = w.leaseProposal.lease
-	c.propose(state)
+	c.propose(state, writeRegionLease)
 }
 
 // isRegionCutOff reports whether the other regions and etcd have become silent together.

@@ -52,7 +52,7 @@ func (r *windowRepair) tick() {
 	if !c.state.IsClosing && c.takeover == nil && n.areStatesFresh() && now-n.massFailureAt > 2*ProgressTimeout {
 		state := c.state
 		state.IncompleteStores = removeName(state.IncompleteStores, n.self.Name)
-		c.propose(state)
+		c.propose(state, writeRepairDone)
 	}
 }
 
@@ -148,7 +148,7 @@ func (w *Writer) expireIncompleteStores() {
 	if len(c.state.IncompleteStores) > 0 && !c.state.IsClosing && c.findFirstRetainedSequence() >= w.historyEndSequence {
 		state := c.state
 		state.IncompleteStores = nil
-		c.propose(state)
+		c.propose(state, writeRepairDone)
 	}
 }
 

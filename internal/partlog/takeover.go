@@ -31,6 +31,7 @@ type takeover struct {
 	node      *Node
 	key       Key
 	cause     Cause
+	reason    Reason
 	startedAt time.Duration
 	timing    TakeoverTiming
 
@@ -132,6 +133,9 @@ func (t *takeover) advance() {
 	if !isFenced && (t.awaitsDistantMembers() || !t.isWriterUnavailable) {
 		return
 	}
+	if t.timing.Query == 0 {
+		t.reason = t.findReason()
+	}
 	t.endStep(&t.timing.Query)
 	switch {
 	case c.writer == nil && !t.node.canBecomeWriter():
@@ -164,7 +168,7 @@ func (t *takeover) advance() {
 func (t *takeover) proposeIntent() {
 	state := t.channel.state
 	state.IsClosing = true
-	t.channel.propose(state)
+	t.channel.propose(state, writeIntent)
 }
 
 func (t *takeover) startBroadcast() {
@@ -314,7 +318,7 @@ func (t *takeover) openGeneration(closed State, needsTimeline bool) {
 	if opened.ProposedAt = 0; opened.Region != "" {
 		opened.ProposedAt = t.node.readClock()
 	}
-	c.propose(opened)
+	c.propose(opened, writeGeneration)
 }
 
 // endStep records the first time that a step was complete.

@@ -287,7 +287,7 @@ func (w *Writer) updateState() {
 	if !state.IsClosing && len(w.followers) < len(state.Members) {
 		w.channel.propose(state.retainHolders().setMembers(slices.DeleteFunc(slices.Clone(state.Members), func(member Member) bool {
 			return !slices.ContainsFunc(w.followers, func(f *follower) bool { return f.isSameProcess(member) })
-		})))
+		})), writeDropMember)
 	}
 	if last == nil || state.IsClosing {
 		return
@@ -307,7 +307,13 @@ func (w *Writer) updateState() {
 	if w.isUnlisted {
 		next = next.changeBroadcast(playlistsUnlisted{})
 	}
-	w.channel.propose(w.captions.recordCaptions(next))
+	cause := writeBroadcast
+	if isCurrent && state.hasUnrecordedEvents(w.lastCommitted) {
+		cause = writeEvents
+	} else if isCurrent && isLimitNear {
+		cause = writeLimit
+	}
+	w.channel.propose(w.captions.recordCaptions(next), cause)
 }
 
 // isStalled reports whether another origin would be a better writer. One that can replace its stores gets longer,

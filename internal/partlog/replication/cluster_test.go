@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/metadata"
@@ -53,6 +54,7 @@ type origin struct {
 	stop          func()
 	deregister    func()
 	channels      *metadata.Channels
+	registry      *prometheus.Registry
 
 	mutex   sync.Mutex
 	records map[media.Position]*media.Record
@@ -113,12 +115,14 @@ func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin 
 			return c.dial(ctx, address)
 		}
 	}
+	registry := prometheus.NewRegistry()
 	service, err := replication.New(replication.Config{
-		Self: node, Directory: directory, States: replication.NewStates(client), Broadcasts: broadcasts, Channels: channels,
+		Registerer: registry,
+		Self:       node, Directory: directory, States: replication.NewStates(client), Broadcasts: broadcasts, Channels: channels,
 		Dialer: wire.Dialer{TLSConfig: c.etcd.TLSConfig, DialSocket: dial}, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger, ReadBootTime: c.readBootTime,
 	})
 	require.NoError(c.t, err)
-	o := &origin{channels: channels,
+	o := &origin{channels: channels, registry: registry,
 		Service: service, node: node, dataDirectory: dataDirectory,
 		records: map[media.Position]*media.Record{},
 	}

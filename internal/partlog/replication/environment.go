@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"encoding/json"
 	"time"
 
 	"vaselka/internal/cluster/metadata"
@@ -47,9 +48,11 @@ func (e environment) ReadRecord(key partlog.Key, index uint64, done func(*media.
 }
 
 func (e environment) SwapState(swap partlog.StateSwap, done func(partlog.State, int64, error)) {
-	e.metrics.stateWrites.Inc()
 	go func() {
+		startTime := time.Now()
 		current, err := e.commitSwap(swap)
+		encoded, _ := json.Marshal(swap.Next) // commitSwap has reported an error.
+		e.metrics.observeStateWrite(swap.Cause, len(encoded), time.Since(startTime), err)
 		if err != nil {
 			e.config.Logger.Debug("log state was not written", "channel", swap.Channel, "error", err)
 		}
@@ -161,9 +164,9 @@ func (o observer) OnWriterStopped(log *partlog.Writer, reason error) {
 	o.config.Logger.Info("writer stopped", "channel", log.Channel, "reason", reason)
 }
 
-func (o observer) OnGenerationOpened(channelName string, state partlog.State, cause partlog.Cause, timing partlog.TakeoverTiming) {
-	o.metrics.takeoverSeconds.WithLabelValues(string(cause)).Observe(timing.Total.Seconds())
-	o.config.Logger.Info("generation opened", "channel", channelName, "cause", cause, "duration", timing.Total,
+func (o observer) OnGenerationOpened(channelName string, state partlog.State, cause partlog.Cause, reason partlog.Reason, timing partlog.TakeoverTiming) {
+	o.metrics.observeTakeover(cause, reason, timing)
+	o.config.Logger.Info("generation opened", "channel", channelName, "cause", cause, "reason", reason, "duration", timing.Total,
 		"timeline", state.Timeline.String(), "generation", state.Generation, "first_index", state.FirstIndex,
 		"stores", state.ListStoreNames(),
 		"queried_after", timing.Query, "intent_after", timing.Intent, "sealed_after", timing.Seal, "copied_after", timing.Copy)

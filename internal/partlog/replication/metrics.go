@@ -1,24 +1,37 @@
 package replication
 
 import (
+	"math"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"vaselka/internal/partlog"
 )
 
 type metrics struct {
-	commitSeconds     prometheus.Histogram
-	syncSeconds       prometheus.Histogram
-	takeoverSeconds   *prometheus.HistogramVec
-	writtenBytes      prometheus.Counter
-	stateWrites       prometheus.Counter
-	failedBarriers    prometheus.Counter
-	linkFailures      prometheus.Counter
-	diskErrors        *prometheus.CounterVec
-	overflows         *prometheus.CounterVec
-	storedChannels    prometheus.Gauge
-	writtenChannels   prometheus.Gauge
-	suspendedChannels prometheus.Gauge
-	queueSeconds      prometheus.Histogram
+	commitSeconds       prometheus.Histogram
+	syncSeconds         prometheus.Histogram
+	takeoverSeconds     *prometheus.HistogramVec
+	writtenBytes        prometheus.Counter
+	takeovers           *prometheus.CounterVec
+	takeoverStepSeconds *prometheus.HistogramVec
+	stateWrites         *prometheus.CounterVec
+	stateWriteBytes     *prometheus.CounterVec
+	stateWriteFailures  *prometheus.CounterVec
+	stateWriteSeconds   prometheus.Histogram
+	sentMessages        *prometheus.CounterVec
+	// sentMessagesByType caches the children of sentMessages. The loop owns it.
+	sentMessagesByType [math.MaxUint8 + 1]prometheus.Counter
+	failedBarriers     prometheus.Counter
+	linkFailures       prometheus.Counter
+	diskErrors         *prometheus.CounterVec
+	overflows          *prometheus.CounterVec
+	storedChannels     prometheus.Gauge
+	writtenChannels    prometheus.Gauge
+	suspendedChannels  prometheus.Gauge
+	queueSeconds       prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -37,9 +50,27 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		writtenBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "vaselka_log_written_bytes_total", Help: "Payload bytes passed to the disk.",
 		}),
-		stateWrites: factory.NewCounter(prometheus.CounterOpts{
-			Name: "vaselka_log_state_writes_total", Help: "Compare-and-swap requests sent to etcd.",
+		takeovers: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "vaselka_log_takeovers_total", Help: "Takeovers that this node won, by their trigger and its reason.",
+		}, []string{"cause"}),
+		takeoverStepSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "vaselka_log_takeover_step_seconds", Help: "Duration of each step of the takeovers that this node won.", Buckets: buckets,
+		}, []string{"step"}),
+		stateWrites: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "vaselka_log_state_writes_total", Help: "Compare-and-swap requests for log states.",
+		}, []string{"cause"}),
+		stateWriteBytes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "vaselka_log_state_write_bytes_total", Help: "Encoded size of the log states in those requests.",
+		}, []string{"cause"}),
+		stateWriteFailures: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "vaselka_log_state_write_failures_total", Help: "Those requests that failed or timed out. A conflict is no failure.",
+		}, []string{"cause"}),
+		stateWriteSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "vaselka_log_state_write_seconds", Help: "Duration of those requests.", Buckets: buckets,
 		}),
+		sentMessages: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "vaselka_log_sent_messages_total", Help: "Messages to other origins.",
+		}, []string{"type"}),
 		failedBarriers: factory.NewCounter(prometheus.CounterOpts{
 			Name: "vaselka_log_failed_barriers_total", Help: "Read barriers that timed out, overflowed or found no writer.",
 		}),
@@ -70,4 +101,32 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 func (m *metrics) setChannelCounts(storeCount, writerCount int) {
 	m.storedChannels.Set(float64(storeCount))
 	m.writtenChannels.Set(float64(writerCount))
+}
+
+func (m *metrics) countMessage(messageType partlog.MessageType) {
+	if m.sentMessagesByType[messageType] == nil {
+		m.sentMessagesByType[messageType] = m.sentMessages.WithLabelValues(messageType.String())
+	}
+	m.sentMessagesByType[messageType].Inc()
+}
+
+func (m *metrics) observeStateWrite(cause partlog.WriteCause, size int, duration time.Duration, err error) {
+	m.stateWrites.WithLabelValues(string(cause)).Inc()
+	m.stateWriteBytes.WithLabelValues(string(cause)).Add(float64(size))
+	m.stateWriteSeconds.Observe(duration.Seconds())
+	if err != nil {
+		m.stateWriteFailures.WithLabelValues(string(cause)).Inc()
+	}
+}
+
+func (m *metrics) observeTakeover(cause partlog.Cause, reason partlog.Reason, timing partlog.TakeoverTiming) {
+	m.takeoverSeconds.WithLabelValues(string(cause)).Observe(timing.Total.Seconds())
+	m.takeovers.WithLabelValues(string(cause) + "_" + string(reason)).Inc()
+	steps, stepStart := []string{"query", "intent", "seal", "copy", "generation"}, time.Duration(0)
+	for index, stepEnd := range []time.Duration{timing.Query, timing.Intent, timing.Seal, timing.Copy, timing.Total} {
+		if stepEnd != 0 {
+			m.takeoverStepSeconds.WithLabelValues(steps[index]).Observe((stepEnd - stepStart).Seconds())
+			stepStart = stepEnd
+		}
+	}
 }

@@ -126,6 +126,7 @@ func (s *Service) sendToPeer(links *peerLinks, message *partlog.Message) {
 		links.lanes[lane] = s.newLink(links, lane)
 	}
 	links.isUsed[lane] = true
+	s.metrics.countMessage(message.Type)
 	fields, payload := message.Marshal()
 	isFailing := links.inbound != nil && links.node.Region != s.config.Self.Region && time.Since(links.failedAt) < 2*dialOptions.SilenceTimeout
 	if isFailing && message.Type.IsReversible() {

@@ -219,6 +219,6 @@ func (p *process) OnWriterStopped(writer *partlog.Writer, reason error) {
 	delete(p.writers, writer)
 }
 
-func (p *process) OnGenerationOpened(_ string, _ partlog.State, cause partlog.Cause, _ partlog.TakeoverTiming) {
+func (p *process) OnGenerationOpened(_ string, _ partlog.State, cause partlog.Cause, _ partlog.Reason, _ partlog.TakeoverTiming) {
 	p.world.outcomes["takeover: "+string(cause)]++
 }
