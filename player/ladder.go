@@ -3,6 +3,7 @@ package player
 import (
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"vaselka/internal/media"
@@ -44,7 +45,7 @@ func (s *session) finishLadderRefresh(now, requestTime time.Duration) {
 }
 
 func (s *session) adoptMultivariant(now time.Duration, slot *connection, multivariant *Multivariant) {
-	if slot.edgeIndex == routerIndex && s.playlist != nil && isOtherStream(s.multivariant, multivariant) {
+	if slot.edgeIndex == routerIndex && s.playlist != nil && isOtherStream(s.playlist, multivariant) {
 		s.restart(now)
 		return
 	}
@@ -77,14 +78,11 @@ func (s *session) adoptMultivariant(now time.Duration, slot *connection, multiva
 	}
 }
 
-// isOtherStream reports whether next names a stream that previous does not. An edge's playlist names none, so its stream may be another.
-func isOtherStream(previous, next *Multivariant) bool {
-	findStream := func(m *Multivariant) string {
-		query, _ := url.ParseQuery(m.Rungs[0].Sources[0].Query) // A malformed parameter is absent.
-		return query.Get(hls.StreamParameter)
-	}
-	stream := findStream(next)
-	return stream != "" && stream != findStream(previous)
+// isOtherStream reports whether next names a stream other than that of playlist's newest part.
+func isOtherStream(playlist *Playlist, next *Multivariant) bool {
+	query, _ := url.ParseQuery(next.Rungs[0].Sources[0].Query) // A malformed parameter is absent.
+	streamID, err := strconv.ParseUint(query.Get(hls.StreamParameter), 10, 32)
+	return err == nil && media.StreamID(streamID) != playlist.lastPart().Timeline.GetStreamID()
 }
 
 // restart joins the channel again. Another stream may have lower numbers, which the session would take for a stale edge's.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"vaselka/internal/media"
 	"vaselka/player"
 )
 
@@ -38,6 +39,21 @@ func TestPlayerWithoutAStreamIDFollowsARecovery(t *testing.T) {
 	checkRecoveryToLowerNumbers(t, "")
 }
 
+// The session's driver rejects a frame that is displayed twice.
+func TestPlayerWithoutAStreamIDKeepsItsBufferWhenTheRouterNamesItsStream(t *testing.T) {
+	s := newSession(t, "")
+	s.runFor(5 * time.Second)
+	s.streamQuery, s.requests = "?stream=1", nil
+	s.setFault(primary, faultEndedStream)
+	s.setFault(backup, faultEndedStream)
+	for countRequests(s, func(r player.Request) bool { return r.Kind == player.RequestMultivariant }) == 0 {
+		s.runFor(10 * time.Millisecond)
+	}
+	s.clearFaults()
+	s.requireReach(5*time.Second, 0)
+	assert.Zero(t, countRequests(s, func(r player.Request) bool { return r.Kind == player.RequestInit }), "a new session loads its init section")
+}
+
 func checkRecoveryToLowerNumbers(t *testing.T, streamQuery string) {
 	s := newSession(t, "")
 	s.streamQuery = streamQuery
@@ -47,7 +63,7 @@ func checkRecoveryToLowerNumbers(t *testing.T, streamQuery string) {
 	}
 	s.runFor(5 * time.Second)
 	s.channel, s.streamQuery = newChannel(), "?stream=2"
-	s.channel.next.Timeline, s.channel.next.Sequence = 2, 10
+	s.channel.next.Timeline, s.channel.next.Sequence = media.NewTimelineID(1, 2), 10
 	s.intervals = nil
 	s.runFor(3 * time.Second)
 	s.clearFaults()

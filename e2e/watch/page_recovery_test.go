@@ -27,6 +27,27 @@ func TestPausedPageFollowsARecoveryToLowerNumbers(t *testing.T) {
 	checkRecoveryToLowerNumbers(t, "refusedPattern = /./, playback.setPaused(true)")
 }
 
+func TestPageWithoutAStreamIDKeepsItsPictureWhenTheRouterNamesItsStream(t *testing.T) {
+	t.Parallel()
+	counts := map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3, topology.RoleEdge: 1}
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: counts})
+	harness.StartChannel(t, cluster, "shop")
+	page, err := browser.Start(t.Context(), "--ignore-certificate-errors")
+	require.NoError(t, err)
+	t.Cleanup(page.Close)
+	require.NoError(t, page.AddStartScript(t.Context(), faultyFetchScript+`; if (window === top) replacement = ["?stream=", "?unnamed="]`))
+	fixture := &pageFixture{t, cluster, page, "shop"}
+	fixture.openChannel("", "LIVE")
+
+	fixture.runScript(`globalThis.emptiedCount = 0, document.querySelector("video").addEventListener("emptied", () => emptiedCount++),
+		replacement = null, refusalStatus = 410, refusedPattern = /unnamed=/`)
+	harness.WaitForScript(t, page, `requestURLs.filter((url) => url.includes("stream=")).length > 10`)
+	harness.WaitForLivePicture(t, page)
+	var emptiedCount int
+	require.NoError(t, page.Evaluate(t.Context(), "emptiedCount", &emptiedCount))
+	require.Zero(t, emptiedCount)
+}
+
 func checkRecoveryToLowerNumbers(t *testing.T, outageScript string) {
 	counts := map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3, topology.RoleEdge: 1}
 	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: counts})

@@ -1,6 +1,7 @@
 import { AccessMonitor, cdnPathPattern, isAccessRefusal } from "./access-monitor.js";
 import { Activity } from "./activity.js";
 import { isCDNPath } from "./core/pathway.js";
+import { findStreamID } from "./core/playlist-parser.js";
 import { deadlineMs, selectCues, type Cue, type PastCue } from "./cues.js";
 import { findBufferedRange } from "./element-controller.js";
 import { NativePlayback } from "./native-playback.js";
@@ -94,7 +95,7 @@ export abstract class PlayerBase extends EventTarget {
   #isRunning = false;
   /** It is false while the element can only be playing what it buffered before a pause. */
   #hasSessionMedia = false;
-  /** The stream of the element's media. It is "" if the media playlists named none, and undefined before the first one. */
+  /** The stream of the element's media. It is undefined before the first media playlist. */
   #streamID?: string;
   /** A server has listed a broadcast, so a viewer who has no picture misses it, whatever idleState is. */
   #hasBroadcast = false;
@@ -332,7 +333,9 @@ export abstract class PlayerBase extends EventTarget {
     if (!signal.aborted && !url.includes("/index.m3u8")) {
       if (response.ok && isCDNPath(url)) this.#cdnPlaylistURL = url;
       else if (response.ok) [this.#edgeBaseURL] = splitChannelURL(url);
-      this.#followStream(new URL(url).searchParams.get("stream") ?? "");
+      let streamID = new URL(url).searchParams.get("stream");
+      if (!streamID && !this.#streamID && response.ok) streamID = findStreamID(await response.clone().text());
+      if (streamID && !signal.aborted) this.#followStream(streamID);
     }
     // A 403 without a reason may come from one edge's wrong clock or missing key. The core then tries the backup, and the access monitor the router.
     const isFinal = isRouter ? response.status === 403 || response.status === 404 : response.status === 403 && response.headers.has("Vaselka-Reason");
@@ -350,10 +353,10 @@ export abstract class PlayerBase extends EventTarget {
     return response;
   };
 
-  /** Another stream may have lower numbers, which the session would take for a stale edge's. An unnamed stream may be another one. */
+  /** Another stream may have lower numbers, which the session would take for a stale edge's. */
   #followStream(streamID: string): void {
     this.#streamID ??= streamID;
-    if (!streamID || streamID === this.#streamID) return;
+    if (streamID === this.#streamID) return;
     this.#clearPicture("connecting");
     this.#startSession();
   }

@@ -153,6 +153,12 @@ function classifySegmentStart({ isGap, parts: [first] }: Segment): SegmentStart 
   return first?.isIndependent === false ? "dependent" : "keyframe";
 }
 
+/** Returns the stream of a media playlist's last timeline, whose high 20 bits are one less, or null if it lists none. */
+export function findStreamID(text: string): string | null {
+  const highBits = [...text.matchAll(/^#EXT-X-MAP:URI="([\da-f]{5})/gm)].at(-1)?.[1];
+  return highBits ? String(parseInt(highBits, 16) + 1) : null;
+}
+
 /** What a page needs of a media playlist while the browser plays the stream by itself. */
 export interface ShowState {
   cues: ListedCue[];
