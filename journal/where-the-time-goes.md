@@ -4,3 +4,65 @@
 
 How does `scenarios/peak/3m.yaml` run on 250 machines with 8 cores and five control machines, and which of its delays come from a lack of CPU time and which from
 waiting for other machines? One machine cannot show the spread between hosts, etcd under 1,500 clients, or 670 takeovers at once. Seven machines at the same density rehearse the scripts first.
+
+## Method
+
+`vaselka bench machine` ran once, on `c671766a`, over cleartext and without recording. The machines were virtual, with AMD EPYC processors and a round trip of 2 to 3 ms through tunnels that use their cores.
+Every 2 s, a script read each machine's `/proc/stat`, each thread's run-queue time, and the nodes' `/metrics`. The build had one more histogram, of a record's age when it reaches a relay or an edge.
+Figures from histograms are their buckets' upper bounds. A machine's viewers use only its own three edges, and run on four of its cores.
+
+**The run is invalid.** 41% of the viewers were on late load generators, and some generators reached the machines' limit of 20,000 descriptors.
+
+## Before the changes
+
+3,000,000 viewers had a deal reach of 89.8%. Their links allow 95.9%.
+
+| Request | Limit, and how it is counted | Typical | Slowest 1% |
+|---|---|--:|--:|
+| Commit at peak | 5 ms: a round trip and a sync of 2 ms | 15 ms | 100 ms |
+| A record's arrival at an edge at peak | 8 ms: two more hops | 20 ms | 150 ms |
+| Delivery at peak | 10 ms | 94 ms | **1,717 ms** |
+| Delivery in the 5 s after the loss | 40 ms: one takeover more | 145 ms | **2,304 ms** |
+| Delivery in the 15 s after the return | 10 ms | 167 ms | **2,786 ms** |
+| A write to etcd at peak | 8 ms: two round trips and a sync | 50 ms | 200 ms |
+| A takeover after the loss | 30 ms: two such writes, and three round trips | **1,000 ms** | 1,000 ms |
+
+| Phase | Limit | Half | 90% | Last |
+|---|--:|--:|--:|--:|
+| Origins and control nodes are ready, from the first one's start | | 5.5 s | 9.3 s | 10.0 s |
+| The 651 takeovers end, from the kill | 0.03 s | 1.09 s | 1.18 s | 1.61 s |
+| Their encoders are connected | 0.04 s | 1.16 s | 1.42 s | 2.38 s |
+| A machine's deal reach is within 2 points of its peak's, from the kill | 0 s: buffers hold over 1 s | 2 s | 12 s | Over 16 s |
+| The 83 empty origins are ready, from the return | | 2.4 s | 2.7 s | 2.8 s |
+| The two empty control nodes are ready | | 5.7 s | | 6.5 s |
+| A machine's deal reach is within 2 points, from the return | 0 s | **8 s** | Over 15 s | Over 15 s |
+
+| Median machine | Deal reach; worst second | Programs | Kernel, mostly sending | Disk | Stolen | Idle | Edges: cores used; waited for |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Ramp, 0 to 16 s | 94.4% | 14% | 24% | 1.5% | 6% | 51% | 0.9; 1.0 |
+| Peak, 50 to 60 s | 90.9; 86.6% | 39% | 47% | 0.3% | 3% | 9% | 2.2; 4.6 |
+| Loss, 60 to 65 s | 85.8; 81.9% | 41% | 45% | 0.3% | 3% | 10% | 1.8; 2.9 |
+| Two zones, 65 to 78 s | 91.7; 90.0% | 37% | 43% | 0.4% | 2% | 16% | 2.1; 1.9 |
+| Return, 78 to 93 s | **83.7; 73.3%** | 41% | 47% | 0.3% | 3% | 8% | 2.2; 4.7 |
+
+At peak, the load generators used 3.1 cores of a machine, the origin 0.28, and the relay and router 0.06 each. Control machines were 75% idle, and 67% in the loss.
+
+| Stolen share | Machines | Their median deal reach | kbit/s | Delivery p99 | Late answers |
+|---|--:|--:|--:|--:|--:|
+| Under 5% | 166 | 92.2% | 1,309 | 1,493 ms | 1,490,504 |
+| 5 to 15% | 64 | 92.0% | 1,143 | 1,575 ms | 767,836 |
+| 15 to 30% | 15 | 85.2% | 596 | 2,068 ms | 492,799 |
+| Over 30% | 5 | 88.7% | 326 | 1,920 ms | 213,364 |
+
+### Why
+
+- **Delivery waits for a core, inside the edge.** The log and the tree account for 150 ms of the slowest 1,717. Six edge workers share four cores with the other nodes, and wait twice as long as they run.
+  With a zone down, four workers served the same viewers better. The returning edge has no bitrate ceiling yet, so the bitrate rose for 3 s while deal reach fell.
+- **A takeover waits for etcd.** Its query and seal took 10 ms each, and each of its two writes 200 to 500 ms. etcd's leader was in the lost zone. The 651 takeovers wrote 1,750 intents and 1,557 generations,
+  beside 1,985 writes for deals.
+- **The last machines were the slow ones,** but half of the late answers came from machines that kept their CPU time.
+- **212 takeovers came in the minute before the fault,** and no gap. By the origins' counters, 85 balanced stores, 61 were handovers for CPU time, 30 were repairs, and 25 were handovers of a writer that a child could not reach.
+  The counters miss a sample that a busy node does not answer in time.
+- Of an origin's 1,100 messages a second, 400 were probes for barriers, and 480 acknowledgements. Only 80 carried records.
+
+The run found [one wrong answer](bugs/media-605-router-restarts-an-unnamed-stream.md). P2 and P4 held. P1 has no verdict: the histories of 21 origins were not collected, and the checker missed the second copy of 199 of 2,773 parts.
