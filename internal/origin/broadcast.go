@@ -192,7 +192,7 @@ func (b *broadcast) run() {
 		case <-b.writer.Done():
 			b.mutex.Lock()
 			defer b.mutex.Unlock()
-			b.refuseEncoder(native.GetRefusal(errBroadcastStopped))
+			b.refuseEncoder(b.newStopRefusal())
 			b.refuseStandby(native.GetRefusal(errBroadcastStopped))
 			b.logger.Info("broadcast stopped", "cause", b.writer.Err())
 			b.isStopped = true

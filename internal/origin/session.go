@@ -28,6 +28,8 @@ type encoderSession struct {
 	// conn is nil while the session has no connection.
 	conn    *native.EncoderConn
 	attempt uint64
+	// successorAddress is the last one that conn has been sent.
+	successorAddress string
 	// activityTime is when the session started or last delivered a frame that is not stale.
 	activityTime time.Time
 	// changesFormat reports that the finishing session's encoder starts another.
@@ -123,6 +125,7 @@ func (b *broadcast) acceptEncoder(conn *native.EncoderConn, isResumed bool) {
 		b.progressTime = b.time()
 	}
 	b.session.conn, b.session.attempt, b.path.conn = conn, hello.Attempt, conn
+	b.session.successorAddress = ""
 	b.recordStreamKey(hello.StreamKey)
 	b.packager.SetEncoder(hello.EncoderID, b.streamKeyID)
 	b.session.isFinishing, b.session.changesFormat, b.session.encoderID = false, false, hello.EncoderID
@@ -288,7 +291,24 @@ func (b *broadcast) acknowledgeRecord(header *media.Header, progress packager.Pr
 		if acknowledgement.IsUrgent = b.writer.IsUrgent(); len(b.uncommitted) == 0 {
 			acknowledgement.HoldDuration = b.packager.PredictPartDuration()
 		}
+		if address := b.getSuccessorAddress(); address != b.session.successorAddress {
+			acknowledgement.SuccessorAddress, b.session.successorAddress = address, address
+		}
 		conn.Acknowledge(acknowledgement)
 	}
 	b.confirmFinishIfCommitted()
+}
+
+func (b *broadcast) getSuccessorAddress() string {
+	if successor := b.writer.GetSuccessor(); successor != nil {
+		return native.SelectWriterAddress(*successor)
+	}
+	return ""
+}
+
+// newStopRefusal sends an encoder to the writer that has replaced this one, if there is one.
+func (b *broadcast) newStopRefusal() *native.Refusal {
+	refusal := native.GetRefusal(errBroadcastStopped)
+	refusal.SuccessorAddress = b.getSuccessorAddress()
+	return refusal
 }

@@ -10,8 +10,8 @@ import (
 	"vaselka/internal/media"
 )
 
-// tailCopier puts the records that a takeover commits on two machines. They are the ones between the writer's last
-// known commit and the highest report: usually none or one, whatever the size of the window.
+// tailCopier puts the records that a takeover commits on two machines. They are the ones that only the highest report
+// has, and that are not known to be committed: usually none, whatever the size of the window.
 type tailCopier struct {
 	records map[uint64]*tailRecord
 	// missingSince is when the copier began to wait for a record from the source, or 0 if it has all of them.

@@ -193,6 +193,8 @@ type Message struct {
 	MemberClock time.Duration
 	// Reason is that of a TypeHandover from the writer.
 	Reason Reason
+	// IsWriterDisconnected reports, in TypeWitnessReply, that the sender's connection to the writer has failed, and not recovered.
+	IsWriterDisconnected bool
 }
 
 // visitFields defines the encoding of everything but Type and the record's payload.
@@ -229,6 +231,7 @@ func (m *Message) visitFields(f *codec.Fields) {
 	f.Duration(45, &m.MemberClock, time.Microsecond)
 	codec.Int(f, 46, &m.GrantRequestedAt)
 	codec.Text(f, 60, &m.Reason)
+	f.Bool(61, &m.IsWriterDisconnected)
 }
 
 func (m *Member) visitFields(f *codec.Fields) {

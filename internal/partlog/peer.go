@@ -141,7 +141,7 @@ func (n *Node) ObserveDisconnection(nodeName string) {
 	}
 	for _, c := range n.activeChannels {
 		if c.takeover != nil && c.state.WriterName() == nodeName {
-			c.takeover.isWriterUnavailable = true
+			c.takeover.isWriterUnavailable, c.takeover.isWriterRefusing = true, true
 			c.advance()
 		}
 	}

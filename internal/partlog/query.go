@@ -14,11 +14,15 @@ const witnessedAge = probeInterval * 3 / 2
 type writerQuery struct {
 	isWriterUnavailable bool
 	witnessesAskedAt    time.Duration
-	hasWitness          bool
+	witnessReplyCount   int
 	// firstWitnessAt is the arrival of the first TypeWitnessReply.
 	firstWitnessAt time.Duration
 	// witnessedAt is when a member last reported that the writer works.
 	witnessedAt time.Duration
+	// isWriterRefusing reports that a connection to the writer has failed during the query.
+	isWriterRefusing bool
+	// concurringWitnesses names the members that have lost the writer too.
+	concurringWitnesses []string
 }
 
 func (t *takeover) startQuery() {
@@ -38,7 +42,7 @@ func (t *takeover) sendQuery() {
 func (t *takeover) advanceQuery() {
 	now := t.node.readClock()
 	t.isWriterUnavailable = t.isWriterUnavailable || t.isQueryOverdue()
-	if t.isWriterUnavailable && (!t.isDistant() || t.reports != nil) || now-t.witnessesAskedAt < t.node.getRetryInterval() {
+	if t.isWriterUnavailable && (!t.isDistant() && !t.awaitsWitnesses() || t.reports != nil) || now-t.witnessesAskedAt < t.node.getRetryInterval() {
 		return
 	}
 	if t.isDistant() && t.witnessesAskedAt != 0 { // The writer may recover while the takeover waits.
@@ -60,7 +64,7 @@ func (t *takeover) isQueryOverdue() bool {
 	}
 	if t.isDistant() {
 		// The writer's answer may need two more handshakes than that of the member which has asked for the takeover.
-		isReportedLost := t.delegatedAt != 0 && t.hasWitness && t.witnessedAt == 0 && n.measureSilence(t.firstWitnessAt) >= regionSilenceTimeout
+		isReportedLost := t.delegatedAt != 0 && t.witnessReplyCount > 0 && t.witnessedAt == 0 && n.measureSilence(t.firstWitnessAt) >= regionSilenceTimeout
 		return isReportedLost || n.measureSilence(t.startedAt) >= distantQueryTimeout
 	}
 	// The first ping proves nothing: it goes unanswered if it arrives before this node's registration does.
@@ -69,9 +73,21 @@ func (t *takeover) isQueryOverdue() bool {
 	}
 	age := n.measureSilence(t.startedAt)
 	// Until a member has answered, the delay may be this node's own. While one hears the writer, this node may be cut off.
-	isUndecided := !t.hasWitness && age < suspicionTimeout || n.measureSilence(t.witnessedAt) < witnessedAge && t.witnessedAt != 0
+	isUndecided := t.witnessReplyCount == 0 && age < suspicionTimeout || n.measureSilence(t.witnessedAt) < witnessedAge && t.witnessedAt != 0
 	// The query and its reply may each have to open a connection, which takes several round trips.
 	return n.measureSilence(askedAt) >= probeInterval+2*n.commonDelay && (!isUndecided || age >= barrierTimeout)
+}
+
+// isWriterProvenStopped reports that the writer refuses this node's connections and those of every member, so that a seal cannot
+// stop a channel that could have continued without etcd. The takeover then needs no intent.
+func (t *takeover) isWriterProvenStopped() bool {
+	return t.isWriterRefusing && len(t.concurringWitnesses) >= len(t.channel.state.Members)-1 && t.node.areStatesFresh()
+}
+
+// awaitsWitnesses reports whether replies that would save the intent are outstanding. The seals would need the same members.
+func (t *takeover) awaitsWitnesses() bool {
+	return t.isWriterRefusing && t.witnessReplyCount == len(t.concurringWitnesses) && t.witnessReplyCount < len(t.channel.state.Members)-1 &&
+		t.node.measureSilence(t.startedAt) < probeInterval
 }
 
 func (t *takeover) handleQueryReply(message *Message) {
@@ -79,8 +95,11 @@ func (t *takeover) handleQueryReply(message *Message) {
 	switch {
 	case message.Type == TypeWitnessReply:
 		t.firstWitnessAt = cmp.Or(t.firstWitnessAt, t.node.readClock())
-		if t.hasWitness = true; message.Status == StatusOK {
+		if t.witnessReplyCount++; message.Status == StatusOK {
 			t.witnessedAt = t.node.readClock()
+		}
+		if message.IsWriterDisconnected {
+			t.concurringWitnesses = mergeNames(t.concurringWitnesses, []string{message.Sender.Name})
 		}
 	case message.Status != StatusOK:
 		t.isWriterUnavailable, t.reason = true, cmp.Or(t.reason, reasonWriterStalled)
@@ -102,6 +121,7 @@ func (c *channel) handleQuery(request *Message) {
 
 func (c *channel) handleWitnessQuery(request *Message) {
 	response := &Message{Type: TypeWitnessReply, Status: StatusRefused, ViewerCount: c.roundViewerCount()}
+	response.IsWriterDisconnected = c.node.isDisconnected(c.state.WriterName()) && c.state.Generation == request.Key.Generation
 	maxAge := witnessedAge + c.node.commonDelay
 	if p := c.node.peersByName[c.state.WriterName()]; p != nil && !p.isDisconnected {
 		maxAge += calculateAllowance(p.queueDelay)

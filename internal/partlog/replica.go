@@ -19,7 +19,7 @@ type replica struct {
 	lastSynced     *media.Header
 	// discontinuityCount is that of the writer's newest record, as last heard. It needs no working disk.
 	discontinuityCount uint64
-	// tail holds the records from committedCount on, which a takeover may have to copy after their file has expired.
+	// tail holds the records from committedCount on, which a takeover may have to copy.
 	tail []*media.Record
 	// writerWorkedAt is the arrival of the last probe of a writer that had a quorum.
 	writerWorkedAt time.Duration

@@ -155,9 +155,9 @@ func (t *takeover) advance() {
 	case !c.state.HasWriter():
 		t.startBroadcast()
 	case c.canPropose() && t.takeSlot() && t.placeMembers() != nil:
-		if t.maySkipIntent() {
+		if t.maySkipIntent() || t.isWriterProvenStopped() {
 			t.sealMembers()
-		} else {
+		} else if !t.awaitsWitnesses() {
 			t.proposeIntent()
 		}
 	}
@@ -230,7 +230,7 @@ func (t *takeover) closeGeneration() {
 	}
 	t.endStep(&t.timing.Seal)
 	source := t.reports[sourceIndex]
-	if !t.copier.ensureCopies(t, c.state.Members[sourceIndex].Name, committedCount, source.syncedCount) {
+	if !t.copier.ensureCopies(t, c.state.Members[sourceIndex].Name, max(committedCount, t.countReplicatedRecords(sourceIndex)), source.syncedCount) {
 		return
 	}
 	t.endStep(&t.timing.Copy)
@@ -256,6 +256,16 @@ func (t *takeover) determineEnd() (sourceIndex int, committedCount uint64, isDet
 	}
 	// A source that has died since its report cannot supply the tail, and no other report can replace it.
 	return sourceIndex, committedCount, t.intersectsEveryQuorum(isTrusted) && !t.copier.isSourceLost(t) && !t.copier.isBlockedByFullDisks(t)
+}
+
+// countReplicatedRecords returns the number of records that a member besides the source has synced. They are on two machines already.
+func (t *takeover) countReplicatedRecords(sourceIndex int) (count uint64) {
+	for index, result := range t.reports {
+		if index != sourceIndex && result != nil && result.status == StatusOK {
+			count = max(count, result.syncedCount)
+		}
+	}
+	return count
 }
 
 // intersectsEveryQuorum reports whether each commit and barrier needs one of the members whose report is selected.

@@ -48,6 +48,8 @@ type connector struct {
 	pendingCount int
 	// silentWriter is the address of the last connection's writer, if this node or a forwarder timed out on it.
 	silentWriter string
+	// successorAddress is the newest Acknowledgement.SuccessorAddress of the accepted connection.
+	successorAddress string
 	// hasWaited reports that an origin has held a hello for lack of CPU time since the last accepted connection.
 	hasWaited bool
 	// busySince is the time of the first of the consecutive attempts that ended with ReasonBusy.
@@ -216,7 +218,7 @@ func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, 
 	if acceptance.IsLossMarked || c.retry.isOverloaded() || c.hasWaited {
 		replayAge = maxReplayAgeAfterLoss
 	}
-	c.hasWaited = false
+	c.hasWaited, c.successorAddress = false, ""
 	c.publisher.attachConnection(conn, address, acceptance, replayAge)
 	defer c.publisher.detachConnection()
 	if direct, isFound := c.findDirectAddress(acceptance.WriterAddress); isFound && direct != address && acceptance.isForwarded {
@@ -233,11 +235,26 @@ func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, 
 	if direct, isFound := c.findDirectAddress(acceptance.WriterAddress); isFound && isWriterSlow {
 		// The channel is suspended, or the backlog has overflowed. Another origin could only forward it, at twice the cost.
 		c.nextAddress.CompareAndSwap(nil, &direct)
+	} else if successor, isFound := c.findSuccessor(err); isFound && (successor != address || !isTimeout(err)) {
+		c.nextAddress.CompareAndSwap(nil, &successor)
 	} else if acceptance.isForwarded && !isTimeout(err) {
 		// The forwarder is alive and can take over, whereas the next address might be the failed writer's.
 		c.nextAddress.CompareAndSwap(nil, &address)
 	}
 	return err
+}
+
+// findSuccessor returns the origin to try after an accepted connection has ended with err. A writer that refuses may have lost the
+// member that it named earlier.
+func (c *connector) findSuccessor(err error) (address string, isFound bool) {
+	ingestAddress := c.successorAddress
+	if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+		ingestAddress = refusal.SuccessorAddress
+	}
+	if ingestAddress == "" {
+		return "", false
+	}
+	return c.findDirectAddress(ingestAddress)
 }
 
 // moveToWriter closes a forwarded connection if the writer is reachable. Forwarding doubles the ingest traffic.
@@ -398,6 +415,7 @@ func (c *connector) handleMessage(conn *wire.Conn, message wire.Message) error {
 	case typeAcknowledgement:
 		acknowledgement, err := unmarshalAcknowledgement(message.Body)
 		if err == nil {
+			c.successorAddress = cmp.Or(acknowledgement.SuccessorAddress, c.successorAddress)
 			c.publisher.handleAcknowledgement(acknowledgement)
 			c.retry.recordAcknowledgement(conn.TakeLongestSilence())
 			conn.SetSilenceTimeout(c.retry.getTimeout())

@@ -138,6 +138,8 @@ type Acknowledgement struct {
 	IsUrgent bool
 	// CommitDelay is the time from the arrival of the record's last frame at the writer to this acknowledgement.
 	CommitDelay time.Duration
+	// SuccessorAddress is the ingest address of the origin to try first if this connection fails. It is sent only when it changes.
+	SuccessorAddress string
 }
 
 // Acknowledgements take the place of heartbeats. After one, the next heartbeat follows 210 ms later, when the next acknowledgement is
@@ -259,6 +261,9 @@ func (a *Acknowledgement) marshal() []byte {
 	encoder.Int(a.HoldDuration)
 	encoder.Bool(a.IsUrgent)
 	encoder.Int(a.CommitDelay.Microseconds())
+	if a.SuccessorAddress != "" {
+		encoder.Text(a.SuccessorAddress)
+	}
 	return encoder.Buffer
 }
 
@@ -276,6 +281,9 @@ func unmarshalAcknowledgement(body []byte) (Acknowledgement, error) {
 	}
 	if decoder.HasMore() {
 		acknowledgement.CommitDelay = media.DecodeDelay(decoder)
+	}
+	if decoder.HasMore() {
+		acknowledgement.SuccessorAddress = decoder.Text()
 	}
 	return acknowledgement, decoder.Err()
 }

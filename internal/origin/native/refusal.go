@@ -39,6 +39,8 @@ var ErrRegionIsolated = NewRefusal(ReasonIsolated, "the node's region is cut off
 type Refusal struct {
 	Reason  Reason
 	Message string
+	// SuccessorAddress is the ingest address of the writer that has replaced the sender, or empty.
+	SuccessorAddress string
 }
 
 // NewRefusal returns a Refusal with a formatted message.
@@ -60,6 +62,9 @@ func (r *Refusal) marshal() []byte {
 	var encoder codec.Encoder
 	encoder.Text(string(r.Reason))
 	encoder.Text(r.Message)
+	if r.SuccessorAddress != "" {
+		encoder.Text(r.SuccessorAddress)
+	}
 	return encoder.Buffer
 }
 
@@ -67,6 +72,9 @@ func (r *Refusal) marshal() []byte {
 func unmarshalRefusal(body []byte) error {
 	decoder := codec.NewDecoder(body)
 	refusal := &Refusal{Reason: Reason(decoder.Text()), Message: decoder.Text()}
+	if decoder.HasMore() {
+		refusal.SuccessorAddress = decoder.Text()
+	}
 	if err := decoder.Err(); err != nil {
 		return err
 	}

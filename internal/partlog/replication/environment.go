@@ -123,8 +123,17 @@ func (o observer) OnCommitted(log *partlog.Writer, record *media.Record, latency
 	writer.unrecordedEvents.Store(new(record.Events))
 	writer.canDeferAppends.Store(log.CanDeferAppends())
 	writer.isUrgent.Store(log.HasViewers() && o.node.GetQueueDelay() == 0)
+	o.updateSuccessor(writer)
 	writer.committed <- &record.Header // Append has reserved the space.
 	writer.uncommittedCount.Add(-1)
+}
+
+func (o observer) updateSuccessor(writer *Writer) {
+	if links := o.links[writer.log.FindSuccessorName()]; links == nil {
+		writer.successor.Store(nil)
+	} else if previous := writer.successor.Load(); previous == nil || previous.BootID != links.node.BootID {
+		writer.successor.Store(new(links.node))
+	}
 }
 
 func (o observer) OnHistoryLoaded(log *partlog.Writer, records []*media.Record) {
@@ -160,6 +169,7 @@ func (o observer) OnWriterStopped(log *partlog.Writer, reason error) {
 	writer := o.writers[log]
 	delete(o.writers, log)
 	writer.err = reason
+	o.updateSuccessor(writer)
 	close(writer.done)
 	o.config.Logger.Info("writer stopped", "channel", log.Channel, "reason", reason)
 }

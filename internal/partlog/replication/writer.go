@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 )
@@ -34,6 +35,7 @@ type Writer struct {
 	done                      chan struct{}
 	err                       error
 	newestLoaded              atomic.Pointer[media.Header]
+	successor                 atomic.Pointer[topology.Node]
 	unrecordedEvents          atomic.Pointer[[]media.Event]
 }
 
@@ -57,6 +59,9 @@ func (w *Writer) Append(record *media.Record) error {
 
 // IsUrgent reports that viewers wait for the records, and that the node has the CPU time to handle each frame as it arrives.
 func (w *Writer) IsUrgent() bool { return w.isUrgent.Load() }
+
+// GetSuccessor returns the origin that partlog.Writer.FindSuccessorName named at the last commit or at the writer's stop, or nil.
+func (w *Writer) GetSuccessor() *topology.Node { return w.successor.Load() }
 
 // Committed delivers the header of each appended record, in order, once two nodes store it.
 func (w *Writer) Committed() <-chan *media.Header { return w.committed }
