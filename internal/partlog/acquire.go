@@ -26,7 +26,7 @@ var ErrEnded = errors.New("the broadcast has ended")
 // ErrTimedOut is ErrEnded for a broadcast that nobody asked to end.
 var ErrTimedOut = fmt.Errorf("%w after the idle timeout", ErrEnded)
 
-// ErrStaleChannel is the result of an Environment.SwapState, and of the Acquire that needed it, if the channel's stream
+// ErrStaleChannel is the result of a StateSwap, and of the Acquire that needed it, if the channel's stream
 // keys may have changed since the node read them.
 var ErrStaleChannel = fmt.Errorf("%w: the origin does not have the channel's newest revision", ErrUnavailable)
 
@@ -195,7 +195,7 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 // isTakeoverPending reports whether another origin would be no faster. A takeover from another region cancels itself if it makes no progress.
 func (c *channel) isTakeoverPending() bool {
 	t := c.takeover
-	return t != nil && t.isDistant() || c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose() || t != nil && t.isQueued)
+	return t != nil && t.isDistant() || c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose())
 }
 
 // cancelTakeover ends a takeover that has changed nothing, and fails the requests that wait for it.

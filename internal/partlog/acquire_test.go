@@ -102,7 +102,7 @@ func TestWriterDoesNotRestoreAClearedTimeout(t *testing.T) {
 	t.Parallel()
 	c, w := endAfterTimeout(t)
 	state, _ := c.states[w.Channel].ConfirmEnd()
-	c.node(1).applySwap(w.Channel, c.revisions[w.Channel], state, func(State, int64, error) {})
+	c.node(1).applySwap(w.Channel, c.revisions[w.Channel], state)
 	w.SetStreamKeyID("key")
 	c.runFor(time.Second)
 	require.Equal(t, "key", c.states[w.Channel].StreamKeyID)

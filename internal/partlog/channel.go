@@ -22,10 +22,9 @@ type channel struct {
 	stateWatch
 	audience audience
 
-	state      State
-	revision   int64
-	isSwapping bool
-	swapFailAt time.Duration
+	state    State
+	revision int64
+	swapProgress
 	// proposedAt is the time of this node's first proposal of proposedGeneration, the highest that it has proposed.
 	proposedGeneration uint64
 	proposedAt         time.Duration
@@ -135,7 +134,7 @@ func (c *channel) observeState(state State, revision int64) {
 		return
 	}
 	previous := c.state
-	c.state, c.revision = state, revision
+	c.state, c.revision, c.queuedSwap = state, revision, nil
 	if state.EndSequence != previous.EndSequence {
 		c.endObservedAt = c.node.readClock()
 	}
@@ -201,37 +200,4 @@ func (c *channel) advance() {
 		c.writer.updateState()
 		c.writer.expireIncompleteStores()
 	}
-}
-
-func (c *channel) canPropose() bool {
-	return !c.isSwapping && c.node.readClock()-c.swapFailAt >= probeInterval/2
-}
-
-// propose replaces the observed state, unless a proposal is in flight. advance repeats it until it is observed.
-func (c *channel) propose(state State, cause WriteCause) {
-	if !c.canPropose() {
-		return
-	}
-	c.isSwapping = true
-	startedAt := c.node.readClock()
-	if state.Generation > max(c.state.Generation, c.proposedGeneration) {
-		c.proposedGeneration, c.proposedAt = state.Generation, startedAt
-	}
-	swap := StateSwap{Channel: c.name, Cause: cause, Revision: c.revision, Previous: c.state, Captions: state.unqueuedCaptions, ChannelRevision: c.findOldestChannelRevision()}
-	swap.Next, swap.Events = state.takeEvents(c.node.environment.WallTime())
-	c.node.environment.SwapState(swap, func(current State, revision int64, err error) {
-		c.isSwapping = false
-		if now := c.node.readClock(); now-startedAt > probeInterval {
-			c.node.budget.limitTokens(slowSwapTokenCount, now)
-		}
-		if err != nil || revision < c.revision {
-			c.swapFailAt = c.node.readClock()
-		}
-		if err == nil {
-			c.observeState(current, revision)
-		} else if errors.Is(err, ErrStaleChannel) {
-			c.failAcquisitions(err)
-		}
-		c.advance()
-	})
 }

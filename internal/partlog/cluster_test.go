@@ -31,8 +31,8 @@ type largeCluster struct {
 	isEtcdDown bool
 	swapDelay  time.Duration
 	capacity   int
-	// writeCount counts the writes of states, and eventCount their deliveries to watchers.
-	writeCount, eventCount int
+	// writeCount counts the writes of states, requestCount their batches, and eventCount their deliveries to watchers.
+	writeCount, requestCount, eventCount int
 }
 
 type testNode struct {
@@ -138,16 +138,21 @@ func (n *testNode) Send(nodeName string, message *Message) {
 	target.schedule(n.cluster.getDelay(nodeName, message), func() { target.Receive(message) })
 }
 
-func (n *testNode) SwapState(swap StateSwap, done func(State, int64, error)) {
-	c := n.cluster
-	if c.isEtcdDown {
-		n.schedule(time.Second, func() { done(State{}, 0, ErrUnavailable) })
+func (n *testNode) SwapStates(swaps []StateSwap, done func([]SwapResult)) {
+	c, results := n.cluster, make([]SwapResult, len(swaps))
+	if c.requestCount++; c.isEtcdDown {
+		n.schedule(time.Second, func() { done(slices.Repeat([]SwapResult{{Err: ErrUnavailable}}, len(swaps))) })
 		return
 	}
-	n.schedule(c.swapDelay, func() { n.applySwap(swap.Channel, swap.Revision, swap.Next, done) })
+	n.schedule(c.swapDelay, func() {
+		for index, swap := range swaps {
+			results[index] = n.applySwap(swap.Channel, swap.Revision, swap.Next)
+		}
+		n.schedule(0, func() { done(results) })
+	})
 }
 
-func (n *testNode) applySwap(name string, expectedRevision int64, next State, done func(State, int64, error)) {
+func (n *testNode) applySwap(name string, expectedRevision int64, next State) SwapResult {
 	c := n.cluster
 	if c.revisions[name] == expectedRevision {
 		c.checkZones(c.states[name], next)
@@ -157,7 +162,7 @@ func (n *testNode) applySwap(name string, expectedRevision int64, next State, do
 			c.node(index).notifyOfWrite(name)
 		}
 	}
-	n.schedule(0, func() { done(c.states[name], c.revisions[name], nil) })
+	return SwapResult{Current: c.states[name], Revision: c.revisions[name]}
 }
 
 // checkZones lets a channel leave a zone only if its store there has stopped.

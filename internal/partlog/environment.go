@@ -22,9 +22,8 @@ type Environment interface {
 	ListPositions(key Key) []EntryPosition
 	// ReadRecord passes nil to done if the record is missing or corrupt.
 	ReadRecord(key Key, index uint64, done func(*media.Record))
-	// SwapState applies swap if its conditions hold. Whether or not the key has swap.Revision, done receives the key's
-	// value afterwards. After an error other than ErrStaleChannel, the write may still take effect.
-	SwapState(swap StateSwap, done func(current State, revision int64, err error))
+	// SwapStates applies each of at most MaxSwapCount swaps, of distinct channels, if its conditions hold. done receives their results in order.
+	SwapStates(swaps []StateSwap, done func([]SwapResult))
 	// WatchState passes the channel's state, even if it has none, and its changes to Node.ObserveState until UnwatchState.
 	WatchState(channelName string)
 	UnwatchState(channelName string)
@@ -46,6 +45,14 @@ type StateSwap struct {
 	Captions []media.CaptionStart
 	// ChannelRevision, unless it is 0, is the revision that the channel's configuration must have.
 	ChannelRevision int64
+}
+
+// SwapResult has the value of a channel's key after a StateSwap, whether or not the key had its Revision. After an error other than
+// ErrStaleChannel, the write may still take effect.
+type SwapResult struct {
+	Current  State
+	Revision int64
+	Err      error
 }
 
 // Observer receives the events of a Node. Its methods must not call the Node or a Writer.

@@ -24,7 +24,7 @@ func (w *Writer) assessMember(member Member) Health {
 func (n *Node) maintainWriters() {
 	now := n.readClock()
 	isMaintenanceDue := n.probedAt == n.tickedAt && n.areStatesFresh() && !n.isolation.hasLasted(0, now) &&
-		n.saturation.delay < busyDelay && !n.shedding.hasQueuedTakeovers
+		n.saturation.delay < busyDelay && !n.shedding.hasUrgentTakeovers
 	start, channelCount := n.maintenanceIndex, len(n.activeChannels)
 	for offset := range channelCount {
 		index := (start + 1 + offset) % channelCount

@@ -92,6 +92,7 @@ type Node struct {
 	// copyWriteSize is the sum of calculateFetchSize over the repairs' writes that are in progress.
 	copyWriteSize    int
 	budget           changeBudget
+	swaps            swapQueue
 	maintenanceIndex int
 }
 
@@ -139,8 +140,8 @@ func (n *Node) Tick() {
 	}
 	n.updateRegionFitness()
 	n.expireAbsenceChecks()
+	n.swaps.isCollecting = true
 	n.maintainWriters()
-	n.admitTakeovers()
 	for _, c := range n.activeChannels {
 		if c.writer == nil {
 			c.advance()
@@ -156,6 +157,8 @@ func (n *Node) Tick() {
 		c.isActive = c.writer != nil || c.takeover != nil || c.repair != nil || len(c.acquisitions) > 0 || c.isReleasing
 		return !c.isActive
 	})
+	n.sendQueuedSwaps()
+	n.shedding.hasUrgentTakeovers = slices.ContainsFunc(n.activeChannels, (*channel).hasUrgentTakeover)
 	n.expireFetches()
 	n.fetchHistory()
 }

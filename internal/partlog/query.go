@@ -113,7 +113,8 @@ func (c *channel) handleQuery(request *Message) {
 	response := &Message{Type: TypeQueryReply, Status: StatusRefused}
 	// A query can overtake the state that makes this node the writer.
 	isStarting := request.TargetBootID == c.node.self.BootID && request.Key.Generation > c.state.Generation
-	if w := c.writer; isStarting || w != nil && !w.isStalled() {
+	// A writer that has just replaced its stores has not had the time to hear from them.
+	if w := c.writer; isStarting || w != nil && (!w.isStalled() || !w.isFrozen() && c.node.measureSilence(w.openedAt) < probeInterval) {
 		response.Status = StatusOK
 	}
 	c.node.reply(request, response)

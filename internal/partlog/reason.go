@@ -31,7 +31,7 @@ const (
 	reasonUnknown Reason = "unknown"
 )
 
-// WriteCause is the purpose of a StateSwap, for metrics.
+// WriteCause is the purpose of a StateSwap.
 type WriteCause string
 
 // The causes of a StateSwap.

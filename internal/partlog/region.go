@@ -66,14 +66,6 @@ func (t *takeover) maySkipIntent() bool {
 	return n.config.Self.Region != "" && t.channel.writer == nil && (t.cause != CauseHandover || t.isDistant()) && n.areStatesFresh()
 }
 
-// getSlotDuration returns how long a takeover counts as using CPU time. With regions, most of it is the distance to etcd's leader.
-func (n *Node) getSlotDuration() time.Duration {
-	if n.config.Self.Region != "" {
-		return probeInterval
-	}
-	return barrierTimeout
-}
-
 // getIsolationTimeout returns the age of etcd's last confirmation from which a node is a poor writer. With regions, it outlasts an election.
 func (n *Node) getIsolationTimeout() time.Duration {
 	if n.config.Self.Region != "" {

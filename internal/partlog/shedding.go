@@ -77,7 +77,7 @@ type shedding struct {
 	firstSuspendedAt time.Duration
 	// suspendedAt is the time of the last suspension, and suspensionDelay the queue delay then.
 	suspendedAt, suspensionDelay time.Duration
-	// recoveredAt is when the takeover of a running broadcast last asked for a slot, or an origin of a missing zone returned.
+	// recoveredAt is when the takeover of a running broadcast was last in progress, or an origin of a missing zone returned.
 	recoveredAt time.Duration
 	// resumedAt is the time of the last resumption.
 	resumedAt time.Duration
@@ -86,10 +86,8 @@ type shedding struct {
 	marginCount int
 	// resumedShare grows while resumptions leave spare CPU time.
 	resumedShare float64
-	// takeoverCount is the number of takeovers that have a slot, and hasQueuedTakeovers reports that others, of running
-	// broadcasts, wait for one.
-	takeoverCount      int
-	hasQueuedTakeovers bool
+	// hasUrgentTakeovers reports that a channel had hasUrgentTakeover at the last tick. Repairs then wait.
+	hasUrgentTakeovers bool
 }
 
 // isWaitingForCPU reports that a request for the channel's writer is postponed on purpose.
@@ -238,7 +236,7 @@ func (n *Node) offerChannels(channels []*channel, share float64) {
 		isFull := p.load.WriterCount >= n.load.WriterCount && p.load.WriterCount*copyCount >= p.capacity
 		return !p.isRegistered || !p.isMonitored || !n.isResponsive(p) || p.health != HealthGood || p.queueDelay > 0 || isFull
 	})
-	for _, c := range channels[:min(len(channels), maxBusyTakeoverCount*len(idle), calculateShare(share, n.load.WriterCount))] {
+	for _, c := range channels[:min(len(channels), 2*len(idle), calculateShare(share, n.load.WriterCount))] {
 		if w := c.writer; c.takeover == nil && !c.state.IsClosing && n.areStatesFresh() {
 			n.send(idle[c.seed%uint64(len(idle))].Name, &Message{Type: TypeHandover, Reason: reasonCPU, Key: w.key, ViewerCount: c.roundViewerCount()})
 		}

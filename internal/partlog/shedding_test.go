@@ -47,9 +47,8 @@ func TestBusyNodeTakesChannelsOverByAudience(t *testing.T) {
 	}
 	c.runWithQueueDelay(failureTimeout*3/2, 2*busyDelay)
 	require.Len(t, order, channelsPerOrigin)
-	// The first requests found free slots, and those that have a slot together may finish in any order.
-	for position, index := range order[maxBusyTakeoverCount:] {
-		require.InDelta(t, channelsPerOrigin-1-position, index/originCount, maxBusyTakeoverCount-1, "the order is %v", order)
+	for position, index := range order {
+		require.Equal(t, channelsPerOrigin-1-position, index/originCount, "the order is %v", order)
 	}
 }
 

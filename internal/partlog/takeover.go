@@ -37,8 +37,7 @@ type takeover struct {
 
 	// isAdmitted reports that the takeover starts a broadcast, which counts towards the node's capacity.
 	isAdmitted bool
-	// slotAt is when the takeover got a slot, or 0. isQueued reports that it waits for one.
-	slotAt   time.Duration
+	// isQueued reports that the broadcast which it starts waits for CPU time.
 	isQueued bool
 	// delegatedAt is when an origin of the channel's region, which cannot replace the writer itself, last asked for this takeover, or 0.
 	delegatedAt time.Duration
@@ -137,16 +136,16 @@ func (t *takeover) advance() {
 		t.reason = t.findReason()
 	}
 	t.endStep(&t.timing.Query)
+	if c.writer == nil && c.state.HasWriter() && t.cause != CauseHandover && age < ProgressTimeout {
+		t.node.shedding.recoveredAt = t.node.readClock()
+	}
 	switch {
 	case c.writer == nil && !t.node.canBecomeWriter():
 		c.cancelTakeover(fmt.Errorf("%w: origin %q is draining or unregistered, or its disk has failed", ErrUnavailable, t.node.self.Name))
 	case isFenced:
-		if t.takeSlot() {
-			t.endStep(&t.timing.Seal)
-			t.openGeneration(t.abandonRegion())
-		}
+		t.endStep(&t.timing.Seal)
+		t.openGeneration(t.abandonRegion())
 	case c.state.IsClosing || t.reports != nil:
-		t.isQueued = false
 		t.endStep(&t.timing.Intent)
 		t.sealMembers()
 		t.closeGeneration()
@@ -154,8 +153,8 @@ func (t *takeover) advance() {
 		c.takeover = nil // Nothing is sealed, and the reason for the takeover may have passed.
 	case !c.state.HasWriter():
 		t.startBroadcast()
-	case c.canPropose() && t.takeSlot() && t.placeMembers() != nil:
-		if t.maySkipIntent() || t.isWriterProvenStopped() {
+	case c.canPropose() && t.placeMembers() != nil:
+		if t.maySkipIntent() || t.isWriterProvenStopped() || c.finalReport != nil {
 			t.sealMembers()
 		} else if !t.awaitsWitnesses() {
 			t.proposeIntent()
@@ -164,7 +163,7 @@ func (t *takeover) advance() {
 }
 
 // proposeIntent shows that etcd is reachable, without which a seal would stop a channel that could have continued. It also ends
-// the renewals of the writer's lease by etcd.
+// the renewals of the writer's lease by etcd. A writer that another takeover has sealed has nothing to lose, and proposes none.
 func (t *takeover) proposeIntent() {
 	state := t.channel.state
 	state.IsClosing = true
@@ -179,7 +178,7 @@ func (t *takeover) startBroadcast() {
 		}
 		t.isAdmitted = true
 	}
-	if t.takeSlot() {
+	if t.isQueued = t.node.shedding.suspendedCount > 0 || t.node.saturation.saturatedSince != 0; !t.isQueued {
 		t.openGeneration(t.channel.state, true)
 	}
 }

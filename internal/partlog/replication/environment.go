@@ -1,11 +1,8 @@
 package replication
 
 import (
-	"context"
-	"encoding/json"
 	"time"
 
-	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 )
@@ -45,47 +42,6 @@ func (e environment) ListPositions(key partlog.Key) []partlog.EntryPosition {
 
 func (e environment) ReadRecord(key partlog.Key, index uint64, done func(*media.Record)) {
 	e.disk.queueRead(key, index, done)
-}
-
-func (e environment) SwapState(swap partlog.StateSwap, done func(partlog.State, int64, error)) {
-	go func() {
-		startTime := time.Now()
-		current, err := e.commitSwap(swap)
-		encoded, _ := json.Marshal(swap.Next) // commitSwap has reported an error.
-		e.metrics.observeStateWrite(swap.Cause, len(encoded), time.Since(startTime), err)
-		if err != nil {
-			e.config.Logger.Debug("log state was not written", "channel", swap.Channel, "error", err)
-		}
-		e.post(func() { done(current.Value, current.Revision, err) })
-	}()
-}
-
-// commitSwap also requires that the node's cache has the channel's newest revision. A node that has missed a revocation
-// therefore cannot become the writer, whose cache decides which encoders stay on the air.
-func (e environment) commitSwap(swap partlog.StateSwap) (current metadata.Entry[partlog.State], err error) {
-	ctx, cancel := context.WithTimeout(e.ctx, partlog.ProgressTimeout)
-	defer cancel()
-	if swap.Previous.Generation == 0 { // The node repeats its proposal, with numbers above the floor.
-		return e.config.States.CreateFromFloor(ctx, swap.Channel, buildInitialState)
-	}
-	clauses, err := buildBroadcastWrites(e.config.Broadcasts, swap.Channel, swap.Previous, swap.Next)
-	if err != nil {
-		return current, err
-	}
-	cachedRevision := e.config.Channels.Cached(swap.Channel).Revision
-	if swap.ChannelRevision != 0 && swap.ChannelRevision != cachedRevision {
-		return current, partlog.ErrStaleChannel
-	}
-	outboxWrites, err := BuildOutboxWrites(e.config.States, swap)
-	if err != nil {
-		return current, err
-	}
-	clauses = append(append(clauses, outboxWrites...), e.config.Channels.BuildCondition(swap.Channel, cachedRevision))
-	current, isSwapped, err := e.config.States.CompareAndSwap(ctx, swap.Channel, swap.Revision, swap.Next, clauses...)
-	if err == nil && !isSwapped && current.Revision == swap.Revision {
-		err = partlog.ErrStaleChannel
-	}
-	return current, err
 }
 
 func (e environment) WatchState(channelName string) { e.watchedStates.AddKey(channelName) }

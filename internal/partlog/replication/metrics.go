@@ -20,6 +20,7 @@ type metrics struct {
 	stateWrites         *prometheus.CounterVec
 	stateWriteBytes     *prometheus.CounterVec
 	stateWriteFailures  *prometheus.CounterVec
+	stateRequests       prometheus.Counter
 	stateWriteSeconds   prometheus.Histogram
 	sentMessages        *prometheus.CounterVec
 	// sentMessagesByType caches the children of sentMessages. The loop owns it.
@@ -60,11 +61,14 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "vaselka_log_state_writes_total", Help: "Compare-and-swap requests for log states.",
 		}, []string{"cause"}),
 		stateWriteBytes: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "vaselka_log_state_write_bytes_total", Help: "Encoded size of the log states in those requests.",
+			Name: "vaselka_log_state_write_bytes_total", Help: "Encoded size of those requests.",
 		}, []string{"cause"}),
 		stateWriteFailures: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "vaselka_log_state_write_failures_total", Help: "Those requests that failed or timed out. A conflict is no failure.",
 		}, []string{"cause"}),
+		stateRequests: factory.NewCounter(prometheus.CounterOpts{
+			Name: "vaselka_log_state_batches_total", Help: "Batches in which those requests were sent to etcd.",
+		}),
 		stateWriteSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "vaselka_log_state_write_seconds", Help: "Duration of those requests.", Buckets: buckets,
 		}),

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	swapTimeout       = 2 * time.Second
-	registrationLease = 3 * time.Second
+	swapTimeout        = 2 * time.Second
+	registrationLease  = 3 * time.Second
+	swapRequestOutcome = "request to etcd"
 )
 
 var errEtcdTimeout = errors.New("etcd did not answer")
@@ -26,6 +27,9 @@ type etcd struct {
 	registrations    [maxRegionalHostCount]registration
 	// watchDelay is added to each notification.
 	watchDelay time.Duration
+	// requestCost and swapCost limit the rate of writes. A request keeps its position in the queue after its timeout.
+	requestCost, swapCost time.Duration
+	busyUntil             time.Duration
 }
 
 type registration struct {
@@ -35,46 +39,65 @@ type registration struct {
 
 func (h *host) canReachEtcd() bool { return h.world.now >= h.world.etcd.unreachableUntil[h.index] }
 
-func (p *process) SwapState(swap partlog.StateSwap, done func(partlog.State, int64, error)) {
-	w, c := p.world, p.world.findChannel(swap.Channel)
-	p.charge(swapCost)
-	requests := slices.Clone(p.requests)
-	isStale := func() bool { return swap.ChannelRevision != 0 && swap.ChannelRevision != c.keyRevision }
-	apply := func() (isSwapped bool) {
-		if isSwapped = c.revision == swap.Revision && !isStale(); isSwapped {
-			c.checkAuthorization(swap.Next, requests)
-			w.require(reflect.DeepEqual(swap.Previous, c.state), "a swap named another previous state than its revision has")
-			c.addEvents(swap.Next, swap.Events)
-			w.writeState(c, swap.Next)
-			c.checkReportedCues()
-			w.injectFaultAfterSwap(p.host)
-		}
-		return isSwapped
+func (p *process) SwapStates(swaps []partlog.StateSwap, done func([]partlog.SwapResult)) {
+	w, requests := p.world, slices.Clone(p.requests)
+	p.charge(time.Duration(len(swaps)) * swapCost)
+	if w.outcomes[swapRequestOutcome]++; len(swaps) > 1 {
+		w.outcomes["batch of swaps"]++
 	}
-	fail := func() {
-		p.executeAfter(w.drawDuration(10*time.Millisecond, swapTimeout), func() { done(partlog.State{}, 0, errEtcdTimeout) })
+	apply := func() (results []partlog.SwapResult) {
+		for _, swap := range swaps {
+			results = append(results, p.applySwap(swap, requests))
+		}
+		return results
+	}
+	failAfter := func(delay time.Duration) {
+		p.executeAfter(delay, func() { done(slices.Repeat([]partlog.SwapResult{{Err: errEtcdTimeout}}, len(swaps))) })
 	}
 	if !p.canReachEtcd() {
-		fail()
+		failAfter(w.drawDuration(10*time.Millisecond, swapTimeout))
 		if w.drawEvent(0.3) {
 			w.schedule(w.etcd.unreachableUntil[p.index]-w.now+w.drawLatency(), func() {
-				if apply() {
+				revision := w.etcd.revision
+				if apply(); w.etcd.revision != revision {
 					w.outcomes["swap applied after its timeout"]++
 				}
 			})
 		}
 		return
 	}
-	w.schedule(2*w.drawLatency()+p.findEtcdCommitDelay(), func() {
-		if !apply() && isStale() {
-			w.outcomes["swap for a revoked key"]++
-			p.executeAfter(w.drawLatency(), func() { done(partlog.State{}, 0, partlog.ErrStaleChannel) })
-		} else if current, revision := c.state, c.revision; p.canReachEtcd() {
-			p.executeAfter(w.drawLatency()+p.findEtcdReplyDelay(), func() { done(current, revision, nil) })
-		} else {
-			fail()
+	w.etcd.busyUntil = max(w.etcd.busyUntil, w.now) + w.etcd.requestCost + time.Duration(len(swaps))*w.etcd.swapCost
+	queueDelay := w.etcd.busyUntil - w.now
+	if queueDelay > swapTimeout {
+		failAfter(swapTimeout)
+	}
+	w.schedule(queueDelay+2*w.drawLatency()+p.findEtcdCommitDelay(), func() {
+		switch results := apply(); {
+		case queueDelay > swapTimeout:
+		case p.canReachEtcd():
+			p.executeAfter(w.drawLatency()+p.findEtcdReplyDelay(), func() { done(results) })
+		default:
+			failAfter(w.drawDuration(10*time.Millisecond, swapTimeout))
 		}
 	})
+}
+
+// applySwap takes the requests that were waiting when the swap was sent.
+func (p *process) applySwap(swap partlog.StateSwap, requests []*partlog.AcquireRequest) partlog.SwapResult {
+	w, c := p.world, p.world.findChannel(swap.Channel)
+	if swap.ChannelRevision != 0 && swap.ChannelRevision != c.keyRevision {
+		w.outcomes["swap for a revoked key"]++
+		return partlog.SwapResult{Err: partlog.ErrStaleChannel}
+	}
+	if c.revision == swap.Revision {
+		c.checkAuthorization(swap.Next, requests)
+		w.require(reflect.DeepEqual(swap.Previous, c.state), "a swap named another previous state than its revision has")
+		c.addEvents(swap.Next, swap.Events)
+		w.writeState(c, swap.Next)
+		c.checkReportedCues()
+		w.injectFaultAfterSwap(p.host)
+	}
+	return partlog.SwapResult{Current: c.state, Revision: c.revision}
 }
 
 func (w *world) writeState(c *channel, state partlog.State) {

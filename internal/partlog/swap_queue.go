@@ -1,0 +1,195 @@
+package partlog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+)
+
+// A node has a bounded number of requests to etcd in flight. The proposals that arise meanwhile share the next one, so a slow etcd
+// gets fewer requests, and a zone's loss costs a few per origin whatever the number of channels. See journal/mass-takeover.md.
+
+const (
+	// MaxSwapCount swaps of up to four writes each stay within etcd's limit of 128 operations per transaction.
+	MaxSwapCount = 32
+	// maxSwapRequestCount requests are in flight at once. With regions, a request spends most of its time on the way to etcd's leader.
+	maxSwapRequestCount, maxRegionalSwapRequestCount = 2, 8
+	// The delay after a channel's failed swap doubles from the first of these to the second, and is up to half as long again at random.
+	minSwapRetryDelay, maxSwapRetryDelay = probeInterval / 2, 4 * probeInterval
+)
+
+// swapRank orders the queued swaps.
+type swapRank int
+
+const (
+	// rankEncoderTakeover and rankOtherTakeover are those of running broadcasts, with and without a waiting encoder.
+	rankEncoderTakeover swapRank = iota
+	rankOtherTakeover
+	rankChange
+	rankStart
+	// rankRepair waits for an idle etcd and for the end of all takeovers. Any other proposal of its channel replaces it.
+	rankRepair
+)
+
+// swapQueue holds the channels whose proposal has not been sent.
+type swapQueue struct {
+	channels     []*channel
+	requestCount int
+	// isCollecting reports that sendQueuedSwaps is about to run, or is running.
+	isCollecting bool
+}
+
+// swapProgress is a channel's share of the swapQueue.
+type swapProgress struct {
+	// queuedSwap is nil unless a proposal waits. isInSwapQueue can outlast it.
+	queuedSwap    *queuedSwap
+	isInSwapQueue bool
+	// isSwapping reports that a request with the channel's proposal is in flight.
+	isSwapping     bool
+	swapRetryAt    time.Duration
+	swapRetryDelay time.Duration
+}
+
+type queuedSwap struct {
+	StateSwap
+	rank swapRank
+}
+
+func (c *channel) rankSwap(cause WriteCause) swapRank {
+	switch {
+	case cause == writeDropMember || cause == writeRepairDone:
+		return rankRepair
+	case cause != writeIntent && cause != writeGeneration:
+		return rankChange
+	case !c.state.HasWriter():
+		return rankStart
+	case len(c.acquisitions) == 0 && c.writer == nil:
+		return rankOtherTakeover
+	}
+	return rankEncoderTakeover
+}
+
+func (c *channel) canPropose() bool {
+	return !c.isSwapping && (c.queuedSwap == nil || c.queuedSwap.rank == rankRepair) && c.node.readClock() >= c.swapRetryAt
+}
+
+// propose replaces the observed state, unless a proposal is in progress. advance repeats it until it is observed.
+func (c *channel) propose(state State, cause WriteCause) {
+	if !c.canPropose() {
+		return
+	}
+	n, q := c.node, &c.node.swaps
+	if state.Generation > max(c.state.Generation, c.proposedGeneration) {
+		c.proposedGeneration, c.proposedAt = state.Generation, n.readClock()
+	}
+	swap := StateSwap{Channel: c.name, Cause: cause, Revision: c.revision, Previous: c.state, Captions: state.unqueuedCaptions, ChannelRevision: c.findOldestChannelRevision()}
+	swap.Next, swap.Events = state.takeEvents(n.environment.WallTime())
+	c.queuedSwap = &queuedSwap{swap, c.rankSwap(cause)}
+	if !q.isCollecting && n.maySendSwap(c.queuedSwap.rank) {
+		n.sendSwaps([]*channel{c})
+	} else if !c.isInSwapQueue {
+		c.isInSwapQueue, q.channels = true, append(q.channels, c)
+	}
+}
+
+func (n *Node) maySendSwap(rank swapRank) bool {
+	switch {
+	case rank == rankRepair:
+		return n.swaps.requestCount == 0 && !n.shedding.hasUrgentTakeovers
+	case n.config.Self.Region != "":
+		return n.swaps.requestCount < maxRegionalSwapRequestCount
+	}
+	return n.swaps.requestCount < maxSwapRequestCount
+}
+
+// sendQueuedSwaps fills the free requests, in the order of rank and then of audience.
+func (n *Node) sendQueuedSwaps() {
+	q := &n.swaps
+	defer func() { q.isCollecting = false }()
+	q.isCollecting = true
+	q.channels = slices.DeleteFunc(q.channels, func(c *channel) bool {
+		c.isInSwapQueue = c.queuedSwap != nil
+		return !c.isInSwapQueue
+	})
+	if len(q.channels) == 0 || !n.maySendSwap(rankEncoderTakeover) {
+		return
+	}
+	slices.SortFunc(q.channels, func(a, b *channel) int {
+		return cmp.Or(cmp.Compare(a.queuedSwap.rank, b.queuedSwap.rank), compareAudiences(a, b))
+	})
+	var batch []*channel
+	for _, c := range q.channels {
+		if !n.maySendSwap(c.queuedSwap.rank) || c.queuedSwap.rank == rankRepair && len(batch) > 0 && batch[0].queuedSwap.rank < rankChange {
+			break
+		}
+		if c.renewQueuedSwap(); c.queuedSwap != nil {
+			batch = append(batch, c)
+			// The placements that follow must not all choose the peer that had the least load before this one.
+			swap := c.queuedSwap
+			n.addSwapLoad(swap, 1)
+			defer n.addSwapLoad(swap, -1)
+		}
+		if len(batch) == MaxSwapCount {
+			n.sendSwaps(batch)
+			batch = nil
+		}
+	}
+	if len(batch) > 0 {
+		n.sendSwaps(batch)
+	}
+}
+
+func (n *Node) addSwapLoad(swap *queuedSwap, delta int) {
+	n.addLoad(swap.Previous.Members, -delta, true)
+	n.addLoad(swap.Next.Members, delta, true)
+}
+
+// renewQueuedSwap repeats the decision of a takeover, because its writer may have recovered or its encoder left while it waited.
+func (c *channel) renewQueuedSwap() {
+	if cause := c.queuedSwap.Cause; cause == writeIntent || cause == writeGeneration {
+		c.queuedSwap = nil
+		c.advance()
+	}
+}
+
+func (n *Node) sendSwaps(channels []*channel) {
+	swaps, startedAt := make([]StateSwap, len(channels)), n.readClock()
+	for index, c := range channels {
+		swaps[index], c.queuedSwap, c.isSwapping = c.queuedSwap.StateSwap, nil, true
+	}
+	n.swaps.requestCount++
+	n.environment.SwapStates(swaps, func(results []SwapResult) {
+		n.swaps.requestCount--
+		if now := n.readClock(); now-startedAt > probeInterval {
+			n.budget.limitTokens(slowSwapTokenCount, now)
+		}
+		n.swaps.isCollecting = true
+		for index, c := range channels {
+			c.handleSwapResult(results[index])
+		}
+		n.sendQueuedSwaps()
+	})
+}
+
+func (c *channel) handleSwapResult(result SwapResult) {
+	c.isSwapping = false
+	if result.Err == nil && result.Revision >= c.revision {
+		c.swapRetryDelay = 0
+	} else {
+		c.swapRetryDelay = min(max(2*c.swapRetryDelay, minSwapRetryDelay), maxSwapRetryDelay)
+		c.swapRetryAt = c.node.readClock() + c.swapRetryDelay + time.Duration(c.seed%uint64(c.swapRetryDelay/2))
+	}
+	if result.Err == nil {
+		c.observeState(result.Current, result.Revision)
+	} else if errors.Is(result.Err, ErrStaleChannel) {
+		c.failAcquisitions(result.Err)
+	}
+	c.advance()
+}
+
+// hasUrgentTakeover reports whether the channel has been stopped by a takeover that is likely to finish soon.
+func (c *channel) hasUrgentTakeover() bool {
+	t := c.takeover
+	return t != nil && c.state.HasWriter() && (t.reports != nil || c.writer == nil && !c.canPropose()) && c.node.readClock()-t.startedAt < ProgressTimeout
+}
