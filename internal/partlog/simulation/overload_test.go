@@ -288,7 +288,7 @@ func (w *loadedWorld) measureSurvivorsAfterZoneLoss() float64 {
 // See journal/bugs/hang-601-zone-loss-saturates-one-survivor.md.
 func TestKnownIssueZoneLossSaturatesOneSurvivor(t *testing.T) {
 	t.Parallel()
-	share := startLoadedWorld(7913073991, true).measureSurvivorsAfterZoneLoss()
+	share := startLoadedWorld(7913073932, true).measureSurvivorsAfterZoneLoss()
 	require.Less(t, share, 1.0, "no channel stopped: if that holds for all seeds, remove this test")
 	t.Skip("expected failure of HANG-601: a saturated survivor suspends its least watched channels")
 }
