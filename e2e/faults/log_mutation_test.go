@@ -65,7 +65,7 @@ var logMutations = []struct {
 		"return f.syncedCount < w.committedCount", "return false", "no loss|one name|fresh barriers"},
 	{"share a machine", "partlog/placement.go",
 		"option.Machine == chosen[len(chosen)-1].Machine", "option.Name == chosen[len(chosen)-1].Name", "placement"},
-	{"trust a cached stream key", "partlog/channel.go",
+	{"trust a cached stream key", "partlog/swap_queue.go",
 		"ChannelRevision: c.findOldestChannelRevision()", "ChannelRevision: 0", "lasting changes"},
 	{"let a session outlive its broadcast", "partlog/acquire.go",
 		"return r.ContinuesBroadcast &&", "return false &&", "lasting changes"},
