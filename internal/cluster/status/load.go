@@ -21,9 +21,9 @@ type Load struct {
 
 // ChannelLoad is one channel of a Load.
 type ChannelLoad struct {
-	Name        string
-	ViewerCount int
-	IsStale     bool
+	Name                  string
+	ViewerCount           int
+	IsStale, IsWriterBusy bool
 }
 
 // ExtractLoad returns the Load of an edge's report.
@@ -31,7 +31,7 @@ func (r *Report) ExtractLoad() *Load {
 	load := &Load{ViewerCount: r.ViewerCount, ViewerCapacity: r.ViewerCapacity, IsMemoryFull: r.IsMemoryFull, LacksPlaybackKeys: r.LacksPlaybackKeys}
 	load.CDNViewerCount = r.CDNViewerCount
 	for name, channel := range r.Channels {
-		load.Channels = append(load.Channels, ChannelLoad{name, channel.ViewerCount, channel.IsStale})
+		load.Channels = append(load.Channels, ChannelLoad{name, channel.ViewerCount, channel.IsStale, channel.IsWriterBusy})
 	}
 	slices.SortFunc(load.Channels, compareChannelNames)
 	return load
@@ -73,6 +73,7 @@ func (l *Load) visitFields(f *codec.Fields) {
 		codec.Text(f, 1, &channel.Name)
 		codec.Int(f, 2, &channel.ViewerCount)
 		f.Bool(3, &channel.IsStale)
+		f.Bool(4, &channel.IsWriterBusy)
 	})
 	codec.Int(f, 6, &l.CDNViewerCount)
 }

@@ -13,8 +13,8 @@ import (
 )
 
 func FuzzDecodeLoad(f *testing.F) {
-	f.Add((&Load{ViewerCount: 3, ViewerCapacity: 9, IsMemoryFull: true, Channels: []ChannelLoad{{"a", 1, true}, {"b", 2, false}}}).Encode())
-	f.Add((&Load{Channels: []ChannelLoad{{"b", 1, true}, {"a", 2, false}}}).Encode())
+	f.Add((&Load{ViewerCount: 3, ViewerCapacity: 9, IsMemoryFull: true, Channels: []ChannelLoad{{"a", 1, true, true}, {"b", 2, false, false}}}).Encode())
+	f.Add((&Load{Channels: []ChannelLoad{{"b", 1, true, false}, {"a", 2, false, false}}}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if load := DecodeLoad(data); load != nil {
 			require.Equal(t, load, DecodeLoad(load.Encode()))

@@ -59,6 +59,8 @@ type Channel struct {
 	ChildCount int    `json:"child_count,omitempty"`
 	// IsStale reports that the node cannot confirm that its window is current.
 	IsStale bool `json:"stale,omitempty"`
+	// IsWriterBusy reports that a stale edge still hears from the writer, which lacks CPU time. It is encoded only in a Load.
+	IsWriterBusy bool `json:"-"`
 	// Audience is set by edges and routers.
 	Audience
 	// Writer is set only by the channel's writer.

@@ -77,11 +77,15 @@ func (c *channel) runSubscription(watcher Watcher, deleted *deletedChannelTable)
 	}
 }
 
+func (c *channel) storeViewerCount(view fanout.View, now time.Time) {
+	if view.ViewerCount != nil {
+		view.ViewerCount.Store(int64(c.estimateDemand(now)))
+	}
+}
+
 // update runs with the fan-out node's lock held, so it leaves all rendering to the first shard that needs it.
 func (c *channel) update(view fanout.View) {
-	if view.ViewerCount != nil {
-		view.ViewerCount.Store(int64(c.estimateDemand(time.Now())))
-	}
+	c.storeViewerCount(view, time.Now())
 	c.snapshot.Store(newSnapshot(c, view, c.snapshot.Load()))
 	for _, list := range *c.waitLists.Load() {
 		list.scheduleEvaluation()

@@ -41,6 +41,9 @@ const MaxRetransmissionTimeout = 2 * time.Second
 // idleConnectionTimeout lets a cache keep its connections, and a third-party player one to its backup edge.
 const idleConnectionTimeout = 5 * time.Minute
 
+// writerBusyTimeout is how long routers are told of a writer's lack of CPU time after its last answer.
+const writerBusyTimeout = 5 * time.Second
+
 // Config configures an Edge. Only Watcher is required.
 type Config struct {
 	Watcher Watcher
@@ -180,23 +183,38 @@ func (e *Edge) isStale(c *channel, now time.Time) bool {
 	return min(now.Sub(c.createdAt), now.Sub(c.snapshot.Load().ConfirmedAt)) > time.Second && isBroadcasting != nil && isBroadcasting(c.name)
 }
 
+// isWriterBusy reports that the writer has answered since the view expired, and that its lack of CPU time is the reason.
+func isWriterBusy(current *snapshot, now time.Time) bool {
+	return current.WriterBusyAt.Sub(current.ConfirmedAt) > freshnessLimit && now.Sub(current.WriterBusyAt) < writerBusyTimeout
+}
+
 // FillReport implements status.Source.
 func (e *Edge) FillReport(report *status.Report) {
 	report.ViewerCapacity = e.calculateReportedCapacity()
 	report.ViewerCount = e.admission.ViewerCount()
 	report.IsMemoryFull = e.channels.isFull()
-	now := time.Now()
+	now, confirmedAt := time.Now(), time.Time{}
 	for _, channel := range e.channels.list() {
-		isStale := e.isStale(channel, now)
-		if len(channel.snapshot.Load().Window) == 0 && !isStale {
+		current, isStale := channel.snapshot.Load(), e.isStale(channel, now)
+		if current.ConfirmedAt.After(confirmedAt) {
+			confirmedAt = current.ConfirmedAt
+		}
+		if len(current.Window) == 0 && !isStale {
 			continue
 		}
 		reportedCount, _ := channel.cdnAudience.Summarize(now.Sub(channel.createdAt))
 		report.CDNViewerCount += reportedCount
 		report.UpdateChannel(channel.name, func(entry *status.Channel) {
 			entry.ViewerCount, entry.IsStale = channel.countViewers(now), entry.IsStale || isStale
+			entry.IsWriterBusy = isWriterBusy(current, now)
 			entry.ViewerSeconds = channel.measureViewingTime(now).Seconds()
 			entry.Audience = channel.playerReports.Summarize(now)
 		})
+	}
+	e.channels.stale.removeBefore(confirmedAt)
+	for _, name := range e.channels.stale.listNames(now) {
+		if open := e.channels.find(name); open == nil || open.snapshot.Load().ConfirmedAt.IsZero() {
+			report.UpdateChannel(name, func(entry *status.Channel) { entry.IsStale = true })
+		}
 	}
 }

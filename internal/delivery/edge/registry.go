@@ -19,6 +19,7 @@ const (
 type channelRegistry struct {
 	config  *Config
 	deleted deletedChannelTable
+	stale   staleChannelTable
 
 	mutex    sync.Mutex
 	channels map[string]*channel

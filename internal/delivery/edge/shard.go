@@ -15,10 +15,11 @@ const (
 	// poll a channel that has not started.
 	idleChannelTimeout   = 4 * time.Second
 	absentChannelTimeout = time.Second
+	// retriedChannelTimeout applies to a stale channel. It outlasts the backoff of players, whose retries would otherwise each
+	// cost a search and a window.
+	retriedChannelTimeout = 10 * time.Second
 	// maxTakeoverTime exceeds the time for which the takeover from a paused writer leaves a channel unconfirmed.
 	maxTakeoverTime = 1500 * time.Millisecond
-	// staleChannelTimeout keeps a channel in the reports after routers have sent its viewers elsewhere.
-	staleChannelTimeout = time.Minute
 )
 
 // shard is the edge's state on one worker.
@@ -86,6 +87,9 @@ func (s *shard) Tick(now time.Time) {
 		s.edge.metrics.addRequestCounts(&s.requestCounts)
 		for _, list := range s.waitLists {
 			list.isStalled = now.Sub(list.lastRequest) < plainHold+time.Second && list.channel.snapshot.Load().isStalled(now)
+			if list.isStalled || s.edge.isStale(list.channel, now) { // Such a channel has no updates.
+				list.channel.storeViewerCount(list.channel.snapshot.Load().View, now)
+			}
 		}
 		if s.closeIdleWaitLists(now); s.isFirst {
 			s.edge.channels.deleted.removeSucceeded(s.edge.findChannel)
@@ -113,14 +117,23 @@ func (s *shard) openWaitList(name string, opener *session) *waitList {
 
 func (s *shard) closeIdleWaitLists(now time.Time) {
 	for name, list := range s.waitLists {
-		timeout := idleChannelTimeout
-		if s.edge.isStale(list.channel, now) {
+		timeout, current := idleChannelTimeout, list.channel.snapshot.Load()
+		isStale := s.edge.isStale(list.channel, now)
+		mayBeCutOff := isStale && !isWriterBusy(current, now)
+		switch {
+		case mayBeCutOff && len(s.waitLists) == 1: // The last subscription finds out when the edge reaches the cluster again.
 			timeout = staleChannelTimeout
-		} else if len(list.channel.snapshot.Load().Window) == 0 {
+		case isStale:
+			timeout = retriedChannelTimeout
+		case len(current.Window) == 0:
 			timeout = absentChannelTimeout
 		}
 		if now.Sub(list.lastRequest) > timeout && now.Sub(list.lastGuardCheck) > idleChannelTimeout && len(list.waiters) == 0 {
-			s.edge.channels.detach(list)
+			if s.edge.channels.detach(list); mayBeCutOff {
+				s.edge.channels.stale.add(list.channel.name, staleChannel{closedAt: now, expiresAt: list.lastRequest.Add(staleChannelTimeout)})
+			} else {
+				s.edge.channels.stale.removeBefore(current.ConfirmedAt)
+			}
 			list.opener.openedListCount--
 			delete(s.waitLists, name)
 		}

@@ -60,6 +60,9 @@ func (t *tree) flushAnswers(now time.Duration) {
 // addRootResult passes a Source's result to the child that asked for the barrier.
 func (t *tree) addRootResult(now time.Duration, answer *barrierAnswer, result barrierResult) {
 	if result.Status != partlog.BarrierMoved {
+		if state := t.channels[result.channel]; state != nil {
+			state.isSuspended = result.IsSuspended
+		}
 		result.Writer = ""
 		if t.canAcceptEdge(result.channel, subscriptionRequest{}) {
 			result.Writer = t.self.Name

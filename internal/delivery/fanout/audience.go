@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ type demand struct {
 type audience struct {
 	ownCount atomic.Int64
 	children []childDemand
+	// totalCount is the viewer count of the last sumDemand.
+	totalCount int
 }
 
 type childDemand struct {
@@ -32,8 +35,11 @@ type childDemand struct {
 }
 
 func (t *tree) sumDemand(now time.Duration, state *channel) demand {
-	a := &state.audience
-	a.children = slices.DeleteFunc(a.children, func(reported childDemand) bool { return now-reported.reportedAt > barrierTimeout })
+	a, timeout := &state.audience, barrierTimeout
+	if state.isSuspended {
+		timeout += suspendedBarrierInterval
+	}
+	a.children = slices.DeleteFunc(a.children, func(reported childDemand) bool { return now-reported.reportedAt > timeout })
 	total := demand{viewerCount: int(a.ownCount.Load()), watchedRungs: state.demandedRungs}
 	if t.self.Role == topology.RoleEdge {
 		total.watchedRungs = state.selectLeasedRungs(now)
@@ -42,7 +48,13 @@ func (t *tree) sumDemand(now time.Duration, state *channel) demand {
 		total.viewerCount += reported.viewerCount
 		total.watchedRungs |= reported.watchedRungs
 	}
+	a.totalCount = total.viewerCount
 	return total
+}
+
+// compareAudiences puts the larger audience first.
+func compareAudiences(a, b *channel) int {
+	return cmp.Compare(b.audience.totalCount, a.audience.totalCount)
 }
 
 func (a *audience) recordChild(reported childDemand) {

@@ -13,7 +13,10 @@ const (
 	// barrierInterval separates the periodic barriers of a node. Their rate does not depend on its viewers.
 	barrierInterval = 200 * time.Millisecond
 	// suspendedBarrierInterval applies to a suspended channel, whose next record ends it.
-	suspendedBarrierInterval = 4 * barrierInterval
+	suspendedBarrierInterval = 10 * barrierInterval
+	// While a busy writer answers too late, a channel adds one barrier per lateBarrierInterval to an unanswered one, and one more for each
+	// viewersPerLateBarrier.
+	lateBarrierInterval, viewersPerLateBarrier = 4 * barrierInterval, 4
 	// forwardingInterval is the least time between the barriers that a relay sends for its children, which bounds
 	// the load on an origin whatever the number of edges.
 	forwardingInterval = 50 * time.Millisecond
@@ -88,15 +91,18 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDu
 		t.updateLiveRungs(now, state)
 		probeTargets := t.advanceRoute(now, state)
 		query := barrierQuery{channel: state.name, demand: t.sumDemand(now, state), isDetour: t.self.Role == topology.RoleRelay}
+		isProbing := false
 		for _, node := range probeTargets {
-			state.search.lastProbed = t.useParent(now, node)
-			batches.add(state.search.lastProbed, query)
+			if target := t.useParent(now, node); target != state.route.parent && state.search.startProbe(now, target) {
+				state.search.lastProbed, isProbing = target, true
+				batches.add(target, query)
+			}
 		}
-		if len(probeTargets) > 0 {
+		if isProbing {
 			t.subscribeEarly(now, state)
 		}
 		hasNewWaiters := state.updateBarrierWaiters(now)
-		isDue := t.scheduleOwnBarriers(now, state, isPeriodicDue) || len(probeTargets) > 0 || hasNewWaiters && (isForwardingDue || state.hasNewDetourWaiter())
+		isDue := t.scheduleOwnBarriers(now, state, isPeriodicDue) || isProbing || hasNewWaiters && (isForwardingDue || state.hasNewDetourWaiter())
 		if isDue && state.route.parent != nil {
 			if batches.add(state.route.parent, query); isPeriodicDue {
 				t.watchForBacklog(now, state)
@@ -127,6 +133,10 @@ func (t *tree) scheduleOwnBarriers(now time.Duration, state *channel, isPeriodic
 	if state.isSuspended {
 		return isPeriodicDue && now-state.lastBarrierAt >= suspendedBarrierInterval
 	}
+	// Each barrier costs a busy writer a round with its stores. While they are too late to be of use, the least watched channels queue the fewest.
+	if now < route.excusedUntil && state.isTooLate(now) && route.answeredStart < state.lastBarrierAt {
+		return isPeriodicDue && now-state.lastBarrierAt >= state.getLateBarrierInterval()
+	}
 	isDue = isPeriodicDue || route.parent != nil && route.parent.isolatedAt == now
 	// More barriers would add to the load of an origin that lacks CPU time.
 	if interval := selectBarrierInterval(route.roundTrip); interval < barrierInterval && t.self.Role == topology.RoleEdge && now >= route.excusedUntil {
@@ -135,6 +145,15 @@ func (t *tree) scheduleOwnBarriers(now time.Duration, state *channel, isPeriodic
 		t.setTimer(state, route.nextBarrierAt)
 	}
 	return isDue
+}
+
+// isTooLate reports that the last confirmation justifies no playlist.
+func (c *channel) isTooLate(now time.Duration) bool {
+	return now-c.confirmedAt > staleAfter+barrierInterval
+}
+
+func (c *channel) getLateBarrierInterval() time.Duration {
+	return lateBarrierInterval / time.Duration(1+c.audience.totalCount/viewersPerLateBarrier)
 }
 
 func (t *tree) handleBarrierResults(now time.Duration, sender *parent, received message) {
@@ -147,6 +166,7 @@ func (t *tree) handleBarrierResults(now time.Duration, sender *parent, received 
 		if state == nil {
 			continue
 		}
+		state.search.finishProbe(sender)
 		if sender.isFar() {
 			result.upstreamRoundTrip += sender.roundTrip
 		}
@@ -164,12 +184,20 @@ func (t *tree) handleBarrierResults(now time.Duration, sender *parent, received 
 
 func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *parent, start time.Duration, result barrierResult) {
 	confirmation := result.Confirmation
-	state.observeQueueDelay(now, sender, confirmation)
+	isWriterBusy := confirmation.Status == partlog.BarrierUnavailable && !confirmation.HasOnlyHistory && confirmation.QueueDelay > 0
+	if isWriterBusy && state.route.parent == nil && start >= state.route.startedAt { // No other node would pass the barrier.
+		t.adoptParent(now, state, passedProbe{sender: sender, offeredWriter: confirmation.Writer, upstreamRoundTrip: result.upstreamRoundTrip})
+	}
+	if route := &state.route; sender == route.parent {
+		route.answeredAt, route.answeredStart = now, max(route.answeredStart, start)
+	}
+	state.observeQueueDelay(now, confirmation)
 	switch confirmation.Status {
 	case partlog.BarrierUnavailable:
 		if !confirmation.HasOnlyHistory {
-			if confirmation.QueueDelay > 0 && sender == state.route.parent { // The edges must not suspect their relay either.
+			if isWriterBusy && sender == state.route.parent { // The edges must not suspect their relay either.
 				t.answerBarrierWaiters(now, state, sender, start, result)
+				state.notifyWatchers()
 			}
 			return
 		}

@@ -126,17 +126,22 @@ func (n *Node) handleChildMessage(child link, received message) {
 	// The source is called without the lock, because it may hold its own while it calls Publish.
 	answer := newBarrierAnswer(child, received)
 	reply := func(channel string, confirmation partlog.Confirmation) {
-		n.update(func(tree *tree, now time.Duration) {
+		unflushed := n.runStep(func(tree *tree, now time.Duration) {
 			tree.addRootResult(now, answer, barrierResult{channel: channel, Confirmation: confirmation})
 		})
+		if confirmation.QueueDelay == 0 {
+			unflushed.flush()
+		} else if len(unflushed) > 0 {
+			go unflushed.flush() // The log's backlog does not wait for the system call, and the child's further results share it.
+		}
 	}
 	n.update(func(tree *tree, now time.Duration) { tree.recordDemands(now, child, received) })
 	channels, viewerCounts := make([]string, len(received.queries)), make([]int, len(received.queries))
 	for index, query := range received.queries {
 		channels[index], viewerCounts[index] = query.channel, query.viewerCount
 	}
-	n.config.Source.Confirm(channels, reply)
 	n.config.Source.ObserveViewerCounts(channels, viewerCounts)
+	n.config.Source.Confirm(channels, reply)
 	for _, query := range received.queries {
 		if n.config.OnWatchedRungs != nil && query.watchedRungs != 0 {
 			n.config.OnWatchedRungs(query.channel, query.watchedRungs, query.viewerCount)

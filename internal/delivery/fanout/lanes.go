@@ -28,6 +28,8 @@ const (
 	standbyInterval = 2 * time.Second
 	// isolationDelay is the time after which an unanswered barrier may be waiting behind media.
 	isolationDelay = barrierInterval / 2
+	// minBacklogSize is the least parent.recentSize with which media can explain that several links are late at once. It is 1.3 Mbit/s.
+	minBacklogSize = 32 << 10
 	// isolationDuration is how long barriers keep their own connection after the last sign of a backlog.
 	isolationDuration = 30 * time.Second
 )
@@ -140,6 +142,9 @@ func (t *tree) isolateBarriers(now time.Duration) (isRepeated bool) {
 	}
 	for _, late := range t.unansweredParents {
 		if now >= late.isolatedUntil {
+			if len(t.unansweredParents) > 1 && late.recentSize < minBacklogSize && late.fetchCounts[controlLane] == 0 {
+				continue // A lack of CPU time is likelier, and a handshake on every link would add to it.
+			}
 			late.isolatedAt, isRepeated = now, true
 		}
 		late.isolatedUntil = now + isolationDuration

@@ -26,9 +26,11 @@ type parentLink struct {
 	// peerName and peerAddress are copies from target.node, which the node's lock guards.
 	peerName, peerAddress string
 	connections           *bundle
-	// barrierConn exists only while barriers are isolated.
-	barrierConn     *wire.Conn
-	isInOtherRegion bool
+	// barrierConn exists only while barriers are isolated. They use the other connection unless isBarrierConnOpen, because a parent
+	// that lacks CPU time is slow to complete a handshake.
+	barrierConn       *wire.Conn
+	isBarrierConnOpen bool
+	isInOtherRegion   bool
 }
 
 func (n *Node) connect(target *parent) link {
@@ -39,7 +41,7 @@ func (n *Node) connect(target *parent) link {
 	go func() {
 		path, err := conn.MeasurePath()
 		if err != nil {
-			l.reportFailure(nil, err)
+			l.reportFailure(err)
 			return
 		}
 		if path.MinRoundTrip >= minFarRoundTrip {
@@ -81,17 +83,28 @@ func (n *Node) configureFarConnection(conn *wire.Conn) {
 }
 
 func (l *parentLink) receiveAll(conn *wire.Conn) {
-	l.reportFailure(nil, l.connections.receiveFromParent(conn, l.handleMessage))
+	l.reportFailure(l.connections.receiveFromParent(conn, l.handleMessage))
 }
 
-// reportFailure ignores the end of a barrier connection that the link has closed itself.
-func (l *parentLink) reportFailure(barrierConn *wire.Conn, err error) {
+func (l *parentLink) reportFailure(err error) {
 	l.node.config.Logger.Debug("parent connection closed", "parent", l.peerName, "error", err)
-	l.node.update(func(tree *tree, now time.Duration) {
-		if barrierConn == nil || barrierConn == l.barrierConn {
-			tree.handleParentFailure(now, l.target)
-		}
-	})
+	l.node.update(func(tree *tree, now time.Duration) { tree.handleParentFailure(now, l.target) })
+}
+
+// receiveBarrierResults runs a barrier connection. Its end leaves the link's subscriptions alone.
+func (l *parentLink) receiveBarrierResults(conn *wire.Conn) {
+	setOpen := func(isOpen bool) {
+		l.node.update(func(*tree, time.Duration) {
+			if conn == l.barrierConn {
+				l.isBarrierConnOpen = isOpen
+			}
+		})
+	}
+	if _, err := conn.MeasurePath(); err == nil {
+		setOpen(true)
+	}
+	l.node.config.Logger.Debug("barrier connection closed", "parent", l.peerName, "error", conn.ReceiveAll(l.handleMessage))
+	setOpen(false)
 }
 
 func (l *parentLink) handleMessage(received wire.Message) error {
@@ -114,25 +127,25 @@ func (l *parentLink) handleMessage(received wire.Message) error {
 
 func (l *parentLink) send(sent message) {
 	encoded := encodedMessage{messageType: sent.messageType, body: sent.encode()}
-	if !sent.isIsolated {
-		if sent.messageType == typeBarrierRequest {
-			l.closeBarrierConn()
-		}
+	if !sent.isIsolated && sent.messageType == typeBarrierRequest {
+		l.closeBarrierConn()
+	}
+	switch {
+	case sent.isIsolated && l.barrierConn == nil:
+		l.barrierConn = l.node.config.Dialer.Connect(l.peerAddress, barrierService, linkOptions)
+		go l.receiveBarrierResults(l.barrierConn)
+		fallthrough
+	case sent.isIsolated && l.isBarrierConnOpen:
+		l.node.unflushed.queue(l.barrierConn, encoded)
+	default:
 		l.connections.send(controlLane, encoded, &l.node.unflushed)
-		return
 	}
-	if l.barrierConn == nil {
-		conn := l.node.config.Dialer.Connect(l.peerAddress, barrierService, linkOptions)
-		l.barrierConn = conn
-		go func() { l.reportFailure(conn, conn.ReceiveAll(l.handleMessage)) }()
-	}
-	l.node.unflushed.queue(l.barrierConn, encoded)
 }
 
 func (l *parentLink) closeBarrierConn() {
 	if l.barrierConn != nil {
 		l.barrierConn.Close()
-		l.barrierConn = nil
+		l.barrierConn, l.isBarrierConnOpen = nil, false
 	}
 }
 

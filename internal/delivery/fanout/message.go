@@ -56,6 +56,8 @@ type message struct {
 	messageType wire.MessageType
 	// channel is set in every type except those of barriers.
 	channel string
+	// size is that of a decoded message's body.
+	size int
 	// lane carries a parent's message. In typeFetch, it is the lane for the answer.
 	lane int
 	// request is set in typeSubscribe.
@@ -177,7 +179,7 @@ func (m *message) encode() [][]byte {
 
 // decodeMessage also verifies the checksums of typeRecord. A payload aliases the received body.
 func decodeMessage(received wire.Message) (message, error) {
-	decoded := message{messageType: received.Type}
+	decoded := message{messageType: received.Type, size: len(received.Body)}
 	if err := decoded.decodeBody(received.Body); err != nil {
 		return message{}, fmt.Errorf("fan-out message of type %d for channel %q: %w", received.Type, decoded.channel, err)
 	}

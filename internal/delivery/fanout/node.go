@@ -90,6 +90,7 @@ func newTree(config Config, random *rand.Rand, connect func(*parent) link) tree 
 		metrics:           newMetrics(config.Registerer),
 		logger:            cmp.Or(config.Logger, slog.Default()),
 		connect:           connect,
+		rankings:          map[topology.Role]*ranking{},
 		nearAddresses:     map[string]bool{},
 		channels:          map[string]*channel{},
 		parents:           map[string]*parent{},
@@ -201,6 +202,9 @@ func (n *Node) buildView(state *channel) View {
 	}
 	if state.confirmedAt > 0 {
 		view.ConfirmedAt = n.epoch.Add(state.confirmedAt)
+	}
+	if state.writerBusyAt > 0 {
+		view.WriterBusyAt = n.epoch.Add(state.writerBusyAt)
 	}
 	return view
 }

@@ -28,6 +28,8 @@ type parent struct {
 	lastPeriodicAt time.Duration
 	// Barriers have their own connection from isolatedAt to isolatedUntil.
 	isolatedAt, isolatedUntil time.Duration
+	// recentSize is the number of bytes received. It halves with each periodic barrier.
+	recentSize int
 	// fetchCounts holds the unanswered fetches of each lane.
 	fetchCounts [laneCount]int
 	// backfillQueue holds the channels that may lack payloads, which take turns.
@@ -80,6 +82,7 @@ func (t *tree) useParent(now time.Duration, node topology.Node) *parent {
 func (t *tree) refreshParents(now time.Duration) {
 	for _, name := range slices.Sorted(maps.Keys(t.parents)) {
 		known := t.parents[name]
+		known.recentSize /= 2
 		registered, isRegistered := t.findNode(name)
 		hasNewAddress := isRegistered && registered.PeerAddress != known.node.PeerAddress
 		if hasNewAddress || now-known.lastUsedAt > idleParentTimeout {
@@ -117,6 +120,7 @@ func (t *tree) handleParentMessage(now time.Duration, sender *parent, received m
 	if sender.link == nil {
 		return
 	}
+	sender.recentSize += received.size
 	switch received.messageType {
 	case typeFetchDone:
 		sender.fetchCounts[received.lane]--

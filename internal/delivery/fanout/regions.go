@@ -25,9 +25,9 @@ func (t *tree) selectDetours(now time.Duration, state *channel) (targets []topol
 	}
 	state.search.nextDetourAt = now + min(outageDuration/3, maxProbeInterval)
 	// A region's first relay is the one that its edges use, so a second is probed only later.
-	limit, countByRegion := min(1+int(2*outageDuration/candidateGrowthInterval), minCandidateCount), map[string]int{}
-	for _, node := range t.listCandidates(now, state, topology.RoleRelay) {
-		if countByRegion[node.Region]++; t.isInOtherRegion(node) && countByRegion[node.Region] <= limit {
+	limit := min(1+int(2*outageDuration/candidateGrowthInterval), minCandidateCount)
+	for _, node := range t.listCandidates(now, state, topology.RoleRelay, limit) {
+		if t.isInOtherRegion(node) {
 			targets = append(targets, node)
 		}
 	}

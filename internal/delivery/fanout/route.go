@@ -65,6 +65,8 @@ type route struct {
 	// healthyAt is the start of the newest barrier that parent itself passed, and delivered the records for. A probe
 	// that passes elsewhere can confirm the window, but says nothing about parent.
 	healthyAt time.Duration
+	// answeredAt is the arrival of parent's last result, and answeredStart the start of the newest barrier that it has answered.
+	answeredAt, answeredStart time.Duration
 	// excusedUntil is the time until which the writer's lack of CPU time explains that barriers are late.
 	excusedUntil time.Duration
 	staleBackoff int
@@ -143,17 +145,23 @@ func (c *channel) isBacklogged(now time.Duration) bool {
 func (r *route) isSlowerThan(passed *passedProbe) bool { return r.healthyAt < passed.startedAt }
 
 // observeQueueDelay keeps a child with a parent that is slow only for lack of CPU time at the origins.
-func (c *channel) observeQueueDelay(now time.Duration, sender *parent, confirmation partlog.Confirmation) {
+func (c *channel) observeQueueDelay(now time.Duration, confirmation partlog.Confirmation) {
 	if confirmation.QueueDelay == 0 {
 		return
 	}
 	allowance := min(queueDelayFactor*confirmation.QueueDelay, linkOptions.SilenceTimeout)
 	if confirmation.IsSuspended {
 		allowance += suspendedBarrierInterval + barrierInterval
+	} else if c.isTooLate(now) {
+		allowance += c.getLateBarrierInterval()
 	}
 	c.search.minProbeInterval = min(allowance, maxProbeInterval)
-	if sender == c.route.parent && confirmation.Status != partlog.BarrierMoved {
-		c.route.excusedUntil = now + barrierInterval + allowance
+	if confirmation.Status == partlog.BarrierMoved {
+		return
+	}
+	// The result of another path counts too. Which path is faster is then a matter of chance, and a move would cost the writer a window.
+	if c.writerBusyAt = now; c.route.parent != nil {
+		c.route.excusedUntil = max(c.route.answeredAt, c.route.startedAt) + barrierInterval + allowance
 	}
 }
 

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -13,11 +14,14 @@ const (
 	minOriginProbeInterval = 25 * time.Millisecond
 	minRelayProbeInterval  = 100 * time.Millisecond
 	maxProbeInterval       = time.Second
-	// Probes rotate among the first minCandidateCount usable nodes of a channel's order, and one more for each
-	// candidateGrowthInterval of an outage. Each new candidate costs two TLS handshakes, and a relay then probes origins
+	// Probes rotate among the first minCandidateCount usable nodes of a channel's order, and one more each time
+	// that the outage doubles, from candidateGrowthInterval on. Each new candidate costs two TLS handshakes, and a relay then probes origins
 	// in turn, so rotating through all nodes makes an overload spread.
 	minCandidateCount       = 2
 	candidateGrowthInterval = 4 * time.Second
+	// As an outage lasts, a channel's probes slow down by rankedProbeInterval for each channel that also searches and has more viewers.
+	// The rate of a node's probes then grows with the logarithm of their number, until maxRankedProbeInterval applies.
+	rankedProbeInterval, maxRankedProbeInterval = 25 * time.Millisecond, 2 * time.Second
 	// originFallbackDelay is how long an edge probes only relays before it also probes origins.
 	originFallbackDelay = 1500 * time.Millisecond
 	// avoidanceDuration is how long a channel avoids a parent that refused it, or an origin that failed it.
@@ -29,6 +33,8 @@ type search struct {
 	nextProbeAt, nextRelocationAt, nextDetourAt time.Duration
 	// minProbeInterval is the time in which the last origin that lacked CPU time can answer. A faster probe would only delay it.
 	minProbeInterval time.Duration
+	// rank is the channel's index among those without a working parent, by descending audience.
+	rank int
 	// A cursor counts the probes of one role.
 	relayCursor, originCursor int
 	// skippedRelayCount is how far refusals have moved the start of the channel's order of relays. It outlasts an
@@ -36,10 +42,34 @@ type search struct {
 	skippedRelayCount, refusalCount int
 	// lastProbed is the node whose failure makes the next probe due at once.
 	lastProbed *parent
-	writerHint string
+	// pendingProbes are the unanswered ones at origins.
+	pendingProbes []pendingProbe
+	writerHint    string
 	// lastWriter is the origin that was last adopted as the parent, or named in a referral.
 	lastWriter string
 	avoidUntil map[string]time.Duration
+}
+
+type pendingProbe struct {
+	target *parent
+	sentAt time.Duration
+}
+
+// startProbe reports false while an origin has not answered the last probe. It answers each one, in order, so a second would
+// only lengthen its queue. The rate of probes thereby falls with the origin's speed.
+func (s *search) startProbe(now time.Duration, target *parent) bool {
+	s.pendingProbes = slices.DeleteFunc(s.pendingProbes, func(pending pendingProbe) bool { return now-pending.sentAt >= barrierTimeout })
+	if slices.ContainsFunc(s.pendingProbes, func(pending pendingProbe) bool { return pending.target == target }) {
+		return false
+	}
+	if !target.isRelay() {
+		s.pendingProbes = append(s.pendingProbes, pendingProbe{target, now})
+	}
+	return true
+}
+
+func (s *search) finishProbe(target *parent) {
+	s.pendingProbes = slices.DeleteFunc(s.pendingProbes, func(pending pendingProbe) bool { return pending.target == target })
 }
 
 // endOutage makes the next outage start with a probe. Once the parent is settled, that is of the first candidate.
@@ -70,6 +100,20 @@ func (t *tree) probeAt(at time.Duration, state *channel) {
 	t.setTimer(state, at)
 }
 
+// rankSearches runs with each periodic barrier.
+func (t *tree) rankSearches(now time.Duration) {
+	var searching []*channel
+	for _, state := range t.channelList {
+		if state.search.rank = 0; now >= state.route.outageStart() {
+			searching = append(searching, state)
+		}
+	}
+	slices.SortStableFunc(searching, compareAudiences)
+	for rank, state := range searching {
+		state.search.rank = rank
+	}
+}
+
 // selectOutageProbes returns the nodes to probe now for a channel that has no working parent.
 func (t *tree) selectOutageProbes(now time.Duration, state *channel) (targets []topology.Node) {
 	search, outageDuration := &state.search, now-state.route.outageStart()
@@ -83,7 +127,7 @@ func (t *tree) selectOutageProbes(now time.Duration, state *channel) (targets []
 			interval = min(max(minRelayProbeInterval, outageDuration/2), maxProbeInterval)
 		}
 	}
-	interval = max(interval, search.minProbeInterval)
+	interval = max(interval, search.minProbeInterval, min(time.Duration(search.rank)*rankedProbeInterval, outageDuration/4, maxRankedProbeInterval))
 	interval -= time.Duration(t.random.Int64N(int64(interval / 4)))
 	if len(targets) == 0 || outageDuration >= originFallbackDelay {
 		targets = append(targets, t.selectCandidate(now, state, topology.RoleOrigin, &search.originCursor)...)
@@ -117,7 +161,7 @@ func (t *tree) selectRelocationProbes(now time.Duration, state *channel) (target
 
 // selectFirstRelay returns the relay at which the edges of this region should meet, unless it is the parent.
 func (t *tree) selectFirstRelay(now time.Duration, state *channel) []topology.Node {
-	candidates := t.selectOwnRegion(t.listCandidates(now, state, topology.RoleRelay))
+	candidates := t.selectOwnRegion(t.listCandidates(now, state, topology.RoleRelay, 1))
 	// Refusals spread a large channel over several relays on purpose.
 	isSpread := state.search.skippedRelayCount > 0 && !state.route.isInOtherRegion
 	if len(candidates) == 0 || candidates[0].Name == state.route.parent.node.Name || t.isInOtherRegion(candidates[0]) || isSpread {
@@ -146,28 +190,6 @@ func (t *tree) selectNamedNode(now time.Duration, name string) []topology.Node {
 	return nil
 }
 
-// listCandidates returns the usable nodes of a role in the channel's rendezvous order, with the parent. The order alternates
-// zones, because a zone that is cut off would otherwise hold all candidates of some channels. Origins alternate
-// regions too, and relays of this node's region come first.
-func (t *tree) listCandidates(now time.Duration, state *channel, role topology.Role) []topology.Node {
-	nodes := t.directory.ListNodes(role)
-	if len(nodes) == 0 && role == topology.RoleOrigin {
-		nodes = t.listRosterOrigins()
-	}
-	ranked := topology.RankNodes(state.name, nodes)
-	ranked = topology.InterleaveZones(ranked, func(node topology.Node) string { return node.Zone })
-	if role == topology.RoleRelay && t.self.Region != "" {
-		ranked = topology.PreferRegion(t.self.Region, ranked)
-	}
-	if role == topology.RoleOrigin && t.self.Region != "" {
-		ranked = topology.InterleaveZones(ranked, func(node topology.Node) string { return node.Region })
-	}
-	return slices.DeleteFunc(ranked, func(node topology.Node) bool {
-		isUnsuitableRelay := role == topology.RoleRelay && (node.IsDraining || now < state.search.avoidUntil[node.Name])
-		return isUnsuitableRelay || !t.isReachable(now, node.Name)
-	})
-}
-
 // skipLastWriter gives the writer's region another first candidate. Only that region's other origins tell the writer that it is unreachable,
 // and their referrals lead back to it.
 func (t *tree) skipLastWriter(state *channel, candidates []topology.Node) []topology.Node {
@@ -180,7 +202,12 @@ func (t *tree) skipLastWriter(state *channel, candidates []topology.Node) []topo
 
 // selectCandidate returns the next of the first few candidates other than the parent, or none.
 func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.Role, cursor *int) []topology.Node {
-	candidates := slices.DeleteFunc(t.listCandidates(now, state, role), func(node topology.Node) bool {
+	candidateCount, skippedCount := minCandidateCount+bits.Len(uint(max(now-state.route.outageStart(), 0)/candidateGrowthInterval)), 0
+	if role == topology.RoleRelay {
+		skippedCount = state.search.skippedRelayCount
+	}
+	const excludedCount = 2 // The parent and the last writer.
+	candidates := slices.DeleteFunc(t.listCandidates(now, state, role, skippedCount+candidateCount+excludedCount), func(node topology.Node) bool {
 		return state.route.parent != nil && state.route.parent.node.Name == node.Name
 	})
 	if len(candidates) == 0 {
@@ -189,15 +216,11 @@ func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.
 	if role == topology.RoleRelay && now-state.route.outageStart() < originFallbackDelay {
 		candidates = t.selectOwnRegion(candidates)
 	}
-	candidateCount := minCandidateCount + int(max(now-state.route.outageStart(), 0)/candidateGrowthInterval)
 	if role == topology.RoleOrigin {
 		candidates = t.skipLastWriter(state, candidates)
 		candidateCount = max(candidateCount, countRegions(candidates))
 	}
-	index := *cursor % candidateCount
+	index := skippedCount + *cursor%candidateCount
 	*cursor++
-	if role == topology.RoleRelay {
-		index += state.search.skippedRelayCount
-	}
 	return []topology.Node{candidates[index%len(candidates)]}
 }

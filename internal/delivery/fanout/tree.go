@@ -46,6 +46,8 @@ type tree struct {
 	// channelList is in order of creation, which makes a simulation repeatable.
 	channelList []*channel
 	parents     map[string]*parent
+	// rankings caches the result of rankNodes for each role.
+	rankings map[topology.Role]*ranking
 	// nearAddresses holds the candidates for a standby link that need none.
 	nearAddresses map[string]bool
 	// unansweredParents have answered no part of the last periodic barrier.
@@ -68,7 +70,9 @@ type channel struct {
 	isAbsent      bool
 	// isSuspended is from the newest barrier that the writer answered.
 	isSuspended bool
-	audience    audience
+	// writerBusyAt is the arrival of the last result with the writer's queue delay.
+	writerBusyAt time.Duration
+	audience     audience
 	// unlistedEnd is the newest position that a barrier has reported as unlisted, or zero.
 	unlistedEnd media.Position
 	// id and firstSequence are from the newest barrier that passed. Earlier records belong to a deleted channel.
@@ -175,7 +179,9 @@ func (t *tree) addRecords(state *channel, records []*media.Record, isLive bool) 
 	merged, added := state.window.merge(state.listings.lastExpired(), records...)
 	state.listed.update(state.window, added)
 	state.window = merged
-	state.isSuspended = state.isSuspended && (len(added) == 0 || !isLive)
+	if state.isSuspended && len(added) > 0 && isLive {
+		state.isSuspended, state.lastBarrierAt = false, 0
+	}
 	state.removeFinishedFetches()
 	if len(added) > 0 {
 		t.evictPlayedPayloads(state)
@@ -210,6 +216,9 @@ func (t *tree) advance(now time.Duration) {
 		t.channelList = slices.DeleteFunc(t.channelList, func(state *channel) bool { return t.removeIfIdle(now, state) })
 		t.refreshParents(now)
 		t.connectStandbyParents(now)
+		if !t.isRoot() {
+			t.rankSearches(now)
+		}
 		channels, t.windowCount, t.absentCount = t.channelList, 0, 0
 		shedCount, detourCount := 0, 0
 		for _, state := range channels {

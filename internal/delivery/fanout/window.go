@@ -28,6 +28,8 @@ type View struct {
 	WriterLacksEtcd                                  bool
 	// IsSuspended reports that the channel's writer takes no frames because it lacks CPU time.
 	IsSuspended bool
+	// WriterBusyAt is the arrival of the last barrier result in which the writer reported a lack of CPU time, or zero.
+	WriterBusyAt time.Time
 	// ShedRungs are the upper rungs that a far link on the path cannot carry in time. An edge must not list them.
 	ShedRungs media.RungSet
 	// ViewerCount is where an edge stores the channel's audience, by which writers rank their channels. It is nil in the zero View.

@@ -19,8 +19,8 @@ type edgeLoad struct {
 	viewerCapacity int
 	// isReporting is false for an edge that is dead, paused or cut off from this router.
 	isReporting bool
-	// hasCurrentChannel reports that the edge confirms some channel, and so is not cut off from the cluster.
-	hasCurrentChannel bool
+	// reachesWriter reports that the writer of some channel answers the edge, which is therefore not cut off from the cluster.
+	reachesWriter bool
 }
 
 // subscriber is an edge that reports a channel, with its entry for that channel.

@@ -50,6 +50,9 @@ type selection struct {
 	fleet *fleet
 	// isOverflowing reports that the location has no spare capacity, and isConfirmed that some edge confirms the channel.
 	isOverflowing, isConfirmed bool
+	// subscribers caches fleet.listSubscribers, and admission is the result of selectAdmission.
+	subscribers []subscriber
+	admission   admission
 	// candidates is the start of the order, and members its prefix of length size and at most one underloaded edge.
 	candidates, members []*edgeLoad
 	// cumulativeWeights[i] is the sum of the weights of members[:i+1].
@@ -65,8 +68,8 @@ func (s *edgeSet) recordJoin(now time.Time) {
 
 // resize recomputes the members and their weights.
 func (s *edgeSet) resize(now time.Time, edges *fleet) {
-	s.fleet, s.remoteEdgesByRegion = edges, nil
-	viewerCount := s.selectCandidates(edges.listSubscribers(s.channel))
+	s.fleet, s.subscribers, s.remoteEdgesByRegion = edges, edges.listSubscribers(s.channel), nil
+	viewerCount := s.selectCandidates()
 	if neededSize := s.countNeededEdges(viewerCount, edges.routerCount); neededSize >= s.size || now.Sub(s.sizeNeededAt) > shrinkDelay {
 		s.size, s.sizeNeededAt = neededSize, now
 	}

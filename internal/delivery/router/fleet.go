@@ -52,6 +52,8 @@ type fleet struct {
 	// regions has the nearest first. isCutOff reports that the router's region reaches no other.
 	regions  []regionLoad
 	isCutOff bool
+	// isOutageWidespread caches the function of that name.
+	isOutageWidespread bool
 	// nearestOtherRegion caches findNearestOtherRegion.
 	nearestOtherRegion string
 	// version counts the fleets of a router.
@@ -128,10 +130,10 @@ func (f *fleet) buildSuccessor(config *Config) *fleet {
 	for index := range next.nodes {
 		node := &next.nodes[index]
 		previous, load := cmp.Or(f.findEdge(node.Name), &edgeLoad{load: emptyLoad}), cmp.Or(config.FindLoad(node.Name), emptyLoad)
-		edge := edgeLoad{node: node, load: load, viewerCapacity: load.ViewerCapacity, isReporting: load != emptyLoad, hasCurrentChannel: previous.hasCurrentChannel}
+		edge := edgeLoad{node: node, load: load, viewerCapacity: load.ViewerCapacity, isReporting: load != emptyLoad, reachesWriter: previous.reachesWriter}
 		if load != previous.load {
 			editor.applyChanges(node.Name, previous.load.Channels, load.Channels)
-			edge.hasCurrentChannel = slices.ContainsFunc(load.Channels, func(channel status.ChannelLoad) bool { return !channel.IsStale })
+			edge.reachesWriter = slices.ContainsFunc(load.Channels, func(channel status.ChannelLoad) bool { return !channel.IsStale || channel.IsWriterBusy })
 		}
 		next.edges[index] = edge
 	}
@@ -142,6 +144,7 @@ func (f *fleet) buildSuccessor(config *Config) *fleet {
 		edge := &next.edges[index]
 		edge.isReporting = edge.isReporting || !isAnyReporting || next.isCutOff && edge.node.Region != next.region
 	}
+	next.isOutageWidespread = isOutageWidespread(next.edges)
 	scaleCapacities(next.edges)
 	next.regions = sumRegions(next.region, next.edges)
 	next.nearestOtherRegion = next.findNearestOtherRegion()

@@ -21,7 +21,7 @@ const (
 	penaltyFarRegion
 	// penaltyOtherRegion is for another region, while the router's own has spare capacity.
 	penaltyOtherRegion
-	// penaltyStale is for an edge that cannot confirm the channel, through a fault of its own.
+	// penaltyStale is for an edge that cannot confirm the channel, through a fault of its own, and for one that the set does not admit.
 	penaltyStale
 	// penaltySilent is for an edge without a report. It can still be a backup, because a player keeps its list, and
 	// the edge may only be unknown to a router that has just started.
@@ -46,7 +46,8 @@ func (s *edgeSet) computePenalty(edge *edgeLoad) (sum penalty) {
 	add(penaltyFarRegion, s.fleet.nearestOtherRegion != "" && edge.node.Region != s.fleet.nearestOtherRegion && !s.fleet.isNear(edge.node, s.location))
 	add(penaltyStale, s.fleet.isUnreachableFromWriter(edge, s.channel))
 	// During a slow takeover no edge can confirm the channel, and another subscription would outlast it by minutes.
-	add(penaltyStale, entry.IsStale && (s.isConfirmed || !edge.hasCurrentChannel))
+	add(penaltyStale, entry.IsStale && (s.isConfirmed || !edge.reachesWriter))
+	add(penaltyStale, !isSubscribed && !s.admission.includes(edge))
 	add(penaltySilent, !edge.isReporting)
 	add(penaltyDraining, edge.node.IsDraining)
 	return sum
@@ -54,9 +55,10 @@ func (s *edgeSet) computePenalty(edge *edgeLoad) (sum penalty) {
 
 // selectCandidates sets candidates to the first edges that have the lowest penalty, and returns their viewers of the
 // channel.
-func (s *edgeSet) selectCandidates(subscribers []subscriber) (viewerCount int) {
+func (s *edgeSet) selectCandidates() (viewerCount int) {
 	s.isOverflowing = !s.fleet.hasSpareCapacity[s.location]
-	s.isConfirmed = slices.ContainsFunc(subscribers, func(other subscriber) bool { return !other.IsStale })
+	s.isConfirmed = slices.ContainsFunc(s.subscribers, func(other subscriber) bool { return !other.IsStale })
+	s.admission = s.selectAdmission()
 
 	var candidates []*edgeLoad
 	lowest := penaltySilent - 1
@@ -69,7 +71,7 @@ func (s *edgeSet) selectCandidates(subscribers []subscriber) (viewerCount int) {
 			candidates, viewerCount = append(candidates, edge), viewerCount+edgeViewerCount
 		}
 	}
-	for _, subscriber := range subscribers {
+	for _, subscriber := range s.subscribers {
 		consider(subscriber.edge, subscriber.ViewerCount)
 	}
 	// The limit lets a set double in each refreshInterval.
@@ -78,12 +80,25 @@ func (s *edgeSet) selectCandidates(subscribers []subscriber) (viewerCount int) {
 		if _, isSubscribed := edge.load.FindChannel(s.channel); !isSubscribed {
 			consider(edge, 0)
 		}
-		if lowest == 0 && len(candidates) >= limit {
+		if s.isUnbeatable(lowest) && len(candidates) >= limit || s.admission == admitNone && lowest < penaltyStale {
 			break
 		}
 	}
 	s.candidates = interleaveZones(candidates[:min(len(candidates), limit)])
 	return viewerCount
+}
+
+// isUnbeatable reports that no edge which does not carry the channel can have a lower penalty.
+func (s *edgeSet) isUnbeatable(lowest penalty) bool {
+	return lowest == 0 || s.admission == admitNone && lowest <= penaltyStale
+}
+
+func (s *edgeSet) iterateSubscribers(yield func(*edgeLoad) bool) {
+	for _, subscriber := range s.subscribers {
+		if !yield(subscriber.edge) {
+			return
+		}
+	}
 }
 
 // selectBackup returns the other edge with the lowest penalty, or nil. Among equals it prefers a member, drawn by
@@ -94,7 +109,7 @@ func (s *edgeSet) selectBackup(primary *edgeLoad, random *rand.Rand) (backup *ed
 		drawn[index] = s.drawMember(random)
 	}
 	lowest := penaltyDraining
-	for _, edges := range []iter.Seq[*edgeLoad]{slices.Values(drawn[:]), slices.Values(s.candidates), s.fleet.iterateEdges(s.channel, s.location)} {
+	consider := func(edges iter.Seq[*edgeLoad]) {
 		for edge := range edges {
 			edgePenalty := s.computePenalty(edge)
 			if edge.node.Zone == primary.node.Zone && edge.node.Region == primary.node.Region && s.fleet.zoneCount > 1 {
@@ -104,9 +119,17 @@ func (s *edgeSet) selectBackup(primary *edgeLoad, random *rand.Rand) (backup *ed
 				lowest, backup = edgePenalty, edge
 			}
 			if lowest == 0 {
-				return backup
+				return
 			}
 		}
+	}
+	for _, edges := range []iter.Seq[*edgeLoad]{slices.Values(drawn[:]), slices.Values(s.candidates), s.iterateSubscribers} {
+		if lowest != 0 {
+			consider(edges)
+		}
+	}
+	if !s.isUnbeatable(lowest) {
+		consider(s.fleet.iterateEdges(s.channel, s.location))
 	}
 	return backup
 }

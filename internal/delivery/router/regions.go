@@ -108,7 +108,7 @@ func (s *edgeSet) selectRemoteEdge(lostRegion string, random *rand.Rand) *edgeLo
 // listRemoteEdges returns the start of the order that the region's own routers use, with the capacity for the channel's audience here.
 func (s *edgeSet) listRemoteEdges(region string) (edges []*edgeLoad) {
 	var order, silent []*edgeLoad
-	for _, subscriber := range s.fleet.listSubscribers(s.channel) {
+	for _, subscriber := range s.subscribers {
 		if subscriber.edge.node.Region == region && !subscriber.IsStale {
 			order = append(order, subscriber.edge)
 		}

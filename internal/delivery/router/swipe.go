@@ -22,12 +22,11 @@ func (s *edgeSet) keepEdge(drawn []*edgeLoad, fromURL string, random *rand.Rand)
 		return drawn
 	}
 	kept, viewerCount := s.fleet.findEdgeByURL(fromURL), 0
-	subscribers := s.fleet.listSubscribers(s.channel)
-	for _, subscriber := range subscribers {
+	for _, subscriber := range s.subscribers {
 		viewerCount += subscriber.ViewerCount
 	}
 	// An unwatched channel needs one subscription anywhere, so its first viewer's edge is the edge of those who follow.
-	isFirst := len(subscribers) == 0 && s.size == 1
+	isFirst := len(s.subscribers) == 0 && s.size == 1
 	if first := s.fleet.findEdge(s.firstEdgeName); isFirst && first != nil {
 		kept = first
 	}

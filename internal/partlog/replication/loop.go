@@ -20,8 +20,8 @@ const maxStepTaskCount = 64
 type loop struct {
 	tasks chan func()
 	// barriers is separate from tasks, so that no backlog of messages delays or drops a barrier.
-	barriers chan func()
-	// queuedCount counts the tasks of both queues until they have run. No task may overtake an earlier one of its goroutine.
+	barriers *barrierQueue
+	// queuedCount counts the queued tasks until they have run. No task may overtake an earlier one of its goroutine.
 	queuedCount atomic.Int64
 
 	// mutex is held during a step, which is one or more tasks. It guards the remaining fields.
@@ -48,9 +48,9 @@ func (s *Service) runLoop(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case task := <-s.tasks:
-			s.runQueuedTasks(task, s.tasks)
-		case task := <-s.barriers:
-			s.runQueuedTasks(task, s.barriers)
+			s.runQueuedTasks(task)
+		case <-s.barriers.isReady:
+			s.runStep(s.runQueuedBarriers)
 		case <-s.hasChanges:
 			s.runStep(s.observeChanges)
 		case <-tickTimer.C:
@@ -68,13 +68,13 @@ func (s *Service) runStep(task func()) {
 	s.endStep()
 }
 
-// runQueuedTasks runs first, and the tasks behind it in queue.
-func (s *Service) runQueuedTasks(first func(), queue chan func()) {
+// runQueuedTasks runs first, and the tasks behind it.
+func (s *Service) runQueuedTasks(first func()) {
 	s.mutex.Lock()
 	s.runTask(first)
-	count := min(len(queue), maxStepTaskCount-1)
+	count := min(len(s.tasks), maxStepTaskCount-1)
 	for range count {
-		s.runTask(<-queue)
+		s.runTask(<-s.tasks)
 	}
 	s.queuedCount.Add(-int64(1 + count))
 	s.endStep()
@@ -125,19 +125,6 @@ func (s *Service) post(task func()) {
 	select {
 	case s.tasks <- task:
 	case <-s.stopped:
-	}
-}
-
-func (s *Service) runBarrierTask(task func()) {
-	if s.runIfIdle(task) {
-		return
-	}
-	s.queuedCount.Add(1)
-	select {
-	case s.barriers <- task:
-	default:
-		s.queuedCount.Add(-1)
-		s.metrics.overflows.WithLabelValues("barriers").Inc()
 	}
 }
 

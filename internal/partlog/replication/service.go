@@ -29,7 +29,7 @@ import (
 const (
 	// DefaultCapacity is 150 MB/s of channels at 10.2 Mbit/s.
 	DefaultCapacity = 120
-	// maxTaskCount bounds each of the loop's queues. When that of the tasks is full, connections stop reading.
+	// maxTaskCount bounds the loop's queue. When it is full, connections stop reading.
 	maxTaskCount = 4096
 )
 
@@ -103,7 +103,7 @@ func New(config Config) (*Service, error) {
 		config:           config,
 		clock:            newClock(config.ReadBootTime),
 		metrics:          newMetrics(config.Registerer),
-		loop:             loop{tasks: make(chan func(), maxTaskCount), barriers: make(chan func(), maxTaskCount)},
+		loop:             loop{tasks: make(chan func(), maxTaskCount), barriers: newBarrierQueue()},
 		stopped:          make(chan struct{}),
 		stateChanges:     map[string]metadata.Entry[partlog.State]{},
 		broadcastChanges: map[string]bool{},
@@ -216,30 +216,6 @@ func (s *Service) observeChanges() {
 	for name, entry := range states {
 		s.node.ObserveState(name, entry.Value, entry.Revision)
 	}
-}
-
-// Confirm implements fanout.Source.
-func (s *Service) Confirm(channels []string, reply func(channel string, confirmation partlog.Confirmation)) {
-	channels = slices.Clone(channels)
-	s.runBarrierTask(func() {
-		for _, name := range channels {
-			s.node.Confirm(name, func(confirmation partlog.Confirmation) {
-				if confirmation.Status == partlog.BarrierUnavailable {
-					s.metrics.failedBarriers.Inc()
-				}
-				reply(name, confirmation)
-			})
-		}
-	})
-}
-
-// ObserveViewerCounts implements fanout.Source.
-func (s *Service) ObserveViewerCounts(channels []string, counts []int) {
-	s.runBarrierTask(func() {
-		for index, name := range channels {
-			s.node.ObserveViewerCount(name, counts[index])
-		}
-	})
 }
 
 // RequestPayload implements fanout.Source.
