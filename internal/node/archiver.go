@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/pflag"
@@ -43,7 +44,7 @@ func (r *archiverRole) setUp(node *Node) error {
 	node.addCache(broadcasts)
 	// The archiver keeps the payloads that it needs, so the windows keep only the newest.
 	tree := node.addFanout(fanout.Config{MemoryBudget: 1})
-	listReports := node.collectAudienceReports()
+	listReports, takeChanges := node.collectAudienceReports(), collectChannelChanges(channels)
 	recorder := archiver.New(node.ctx, archiver.Config{
 		Self: node.self, Directory: node.directory, Archive: node.archive, Spool: spool.files, Logger: node.logger, Registerer: node.registry,
 		MeasureSpoolLimit: spool.measureLimit, MeasureFreeSize: spool.measureFreeSize,
@@ -56,12 +57,9 @@ func (r *archiverRole) setUp(node *Node) error {
 			return listed
 		},
 		FindChannel: func(name string) archive.Channel { return archive.DescribeChannel(channels.Cached(name)) },
-		ListChannels: func() (described []archive.Channel, isCurrent bool) {
-			isCurrent = channels.IsCurrent() && broadcasts.IsCurrent()
-			for _, entry := range channels.ListCached() {
-				described = append(described, archive.DescribeChannel(entry))
-			}
-			return described, isCurrent
+		TakeChannelChanges: func() (map[string]archive.Channel, bool) {
+			isCurrent := channels.IsCurrent() && broadcasts.IsCurrent()
+			return takeChanges(), isCurrent
 		},
 		ConfirmCaches: func(ctx context.Context) error {
 			return cmp.Or(channels.WaitUntilConfirmed(ctx), broadcasts.WaitUntilConfirmed(ctx))
@@ -72,6 +70,23 @@ func (r *archiverRole) setUp(node *Node) error {
 	node.addTask(func(ctx context.Context) { recorder.StoreReplayUsage(ctx, listReports) })
 	node.localDrainSteps = append(node.localDrainSteps, recorder.Drain)
 	return nil
+}
+
+// collectChannelChanges returns a function that takes the newest state of each channel that has changed since its last call.
+func collectChannelChanges(channels *metadata.Channels) (takeChanges func() map[string]archive.Channel) {
+	var mutex sync.Mutex
+	changes := map[string]archive.Channel{}
+	channels.Subscribe(func(change metadata.Change[metadata.Channel]) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		changes[change.Current.Key] = archive.DescribeChannel(change.Current)
+	})
+	return func() (taken map[string]archive.Channel) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		taken, changes = changes, map[string]archive.Channel{}
+		return taken
+	}
 }
 
 // spoolDirectory has a spool's files. Its limit is limitMiB or, if that is 0, the space that is available to it divided by defaultDivisor.

@@ -92,6 +92,7 @@ func (r *originRole) setUp(node *Node) error {
 	tree.RegisterServices(node.peerServer)
 	broadcasts.RegisterServices(node.peerServer)
 	node.addTask(func(ctx context.Context) {
+		defer logs.WatchQueueDelay(spool.ObserveQueueDelay)()
 		var spoolTask sync.WaitGroup
 		spoolTask.Go(func() { spool.Run(ctx) })
 		logs.Run(ctx, spool, func(writer *replication.Writer) {

@@ -44,8 +44,9 @@ type Config struct {
 	ListBroadcasts func() []Broadcast
 	// FindChannel returns the ID 0 for a name that has no channel.
 	FindChannel func(channelName string) archive.Channel
-	// ListChannels returns all channels, and whether etcd has lately confirmed them.
-	ListChannels func() (channels []archive.Channel, isCurrent bool)
+	// TakeChannelChanges returns what FindChannel would for each name that has changed since the last call, and at first for all.
+	// isCurrent reports that etcd has lately confirmed the channels and the broadcasts.
+	TakeChannelChanges func() (changes map[string]archive.Channel, isCurrent bool)
 	// ConfirmCaches blocks until the functions above reflect every write to etcd that completed before the call.
 	ConfirmCaches func(context.Context) error
 	GetAudience   func(channelName string) Audience
@@ -64,6 +65,8 @@ type Archiver struct {
 	metrics     metrics
 	spool       spool
 	loaded      []*spoolEntry
+	backlog     originBacklog
+	reviews     reviewQueue
 	uploadSlots *semaphore.Weighted
 	buffers     sync.Pool
 	warnings    rate.Sometimes
@@ -82,8 +85,6 @@ type Archiver struct {
 	drainingOriginSeenAt atomic.Pointer[time.Time]
 	// isStandby has an entry for each channel ID that this node records.
 	isStandby atomic.Pointer[map[uint64]bool]
-	// hasNewReview tells the janitor that an upload has scheduled a review.
-	hasNewReview atomic.Bool
 	// recorders maps a channel name to its *recorder, and namesByParent an origin's name to the channels that it supplies.
 	recorders     sync.Map
 	namesByParent atomic.Pointer[map[string][]string]
@@ -100,6 +101,7 @@ func New(ctx context.Context, config Config) *Archiver {
 	a := &Archiver{
 		Config: config, uploadSlots: semaphore.NewWeighted(maxUploadCount),
 		warnings: rate.Sometimes{Interval: time.Second}, uploaders: map[archive.RecordingID]*uploader{},
+		backlog: originBacklog{offeredAt: map[uint64]time.Time{}}, reviews: reviewQueue{reviews: map[reviewKey]archive.Review{}},
 	}
 	a.spool = spool{
 		files: config.Spool, measureLimit: config.MeasureSpoolLimit, measureFreeSize: config.MeasureFreeSize, onCorruption: a.reportCorruption, logger: config.Logger,
@@ -130,7 +132,7 @@ func (a *Archiver) Run(ctx context.Context) {
 	}
 	a.loaded = nil
 	a.tasks.Go(func() { a.spool.retryDeferredFiles(ctx, func(entry *spoolEntry) { a.enqueueChunk(entry) }) })
-	a.tasks.Go(func() { (&janitor{Archiver: a, applied: map[uint64]archive.Channel{}}).run(ctx) })
+	a.startJanitor(ctx)
 	a.updateAssigner()
 	a.tasks.Go(func() { a.followOrigins(ctx) })
 	stops := map[string]context.CancelCauseFunc{}

@@ -40,7 +40,7 @@ type pendingSegment struct {
 	isInWindow bool
 	// isLate reports that a later record was in the window when the segment was first seen.
 	isLate bool
-	// delayStart is when the segment was first seen next to a change of the timeline, and blockStart when it first held back another.
+	// delayStart is when the segment was first seen next to a change of the timeline, and blockStart when it first waited with a successor.
 	delayStart, blockStart time.Time
 }
 
@@ -51,6 +51,10 @@ type assembler struct {
 	pending []*pendingSegment
 	// takenCounts has the number of records of each taken segment of the window.
 	takenCounts map[segmentKey]int
+	// kept has the records that origins keep for their spools.
+	kept coverage
+	// hasHistory reports that a window has brought more segments than are fetched at once, as after an absence.
+	hasHistory bool
 }
 
 // takenSegment is a segment with the recording that it belongs to.
@@ -91,6 +95,7 @@ func (a *assembler) observe(channelID uint64, window fanout.Window) {
 	for _, segment := range a.pending {
 		segment.isInWindow = false
 	}
+	previousCount := len(a.pending)
 	for start, end := 0, 0; start < len(window); start = end {
 		first := window[start]
 		for end = start + 1; end < len(window) && window[end].Sequence == first.Sequence && window[end].Index == window[end-1].Index+1; {
@@ -116,6 +121,7 @@ func (a *assembler) observe(channelID uint64, window fanout.Window) {
 			}
 		}
 	}
+	a.hasHistory = a.hasHistory || len(a.pending)-previousCount > fetchedSegmentCount
 	a.pending = slices.Delete(a.pending, 0, max(len(a.pending)-maxPendingCount, 0))
 	if len(a.takenCounts) > len(window) {
 		maps.DeleteFunc(a.takenCounts, func(key segmentKey, _ int) bool {
@@ -142,8 +148,12 @@ func (s *pendingSegment) toTaken() takenSegment {
 	}
 }
 
-// listPending returns what take would return if every pending segment were complete.
-func (a *assembler) listPending() (segments []takenSegment) {
+// takeHistory returns, once after hasHistory was set, what take would return if every pending segment were complete.
+func (a *assembler) takeHistory() (segments []takenSegment) {
+	if !a.hasHistory {
+		return nil
+	}
+	a.hasHistory = false
 	for _, segment := range a.pending {
 		segments = append(segments, segment.toTaken())
 	}
@@ -184,15 +194,22 @@ func (s *pendingSegment) listMissingPayloads(recordedRungs media.RungSet) (reque
 	return requests
 }
 
-// take returns the segments that are complete or can no longer become so, and the payloads that the next ones lack. findSettings
-// takes a channel ID.
+// take returns the segments that are complete or can no longer become so, and the payloads that the next ones lack. It skips
+// the incomplete ones that an origin keeps. findSettings takes a channel ID.
 func (a *assembler) take(now time.Time, findSettings func(uint64) metadata.RecordingSettings) (taken []takenSegment, requests []payloadRequest) {
+	if a.hasHistory { // The window has arrived since takeHistory.
+		return nil, nil
+	}
 	isBlocked, fetchedCount := false, 0
 	a.pending = slices.DeleteFunc(a.pending, func(segment *pendingSegment) bool {
 		rungs := selectRecordedRungs(segment.records[0], findSettings(segment.channelID))
 		missing, hasAllRecords := segment.listMissingPayloads(rungs), segment.hasAllRecords(now)
+		if len(missing) > 0 && hasAllRecords && a.kept.containsRange(describeRecords(segment.records)) {
+			a.takenCounts[segment.segmentKey] = len(segment.records)
+			return true
+		}
 		if segment.isInWindow && (isBlocked || !hasAllRecords || len(missing) > 0) {
-			if !isBlocked && segment.blockStart.IsZero() && segment.successor != nil {
+			if segment.blockStart.IsZero() && segment.successor != nil {
 				segment.blockStart = now
 			}
 			isOverdue := !segment.blockStart.IsZero() && now.Sub(segment.blockStart) >= orderTimeout

@@ -35,9 +35,10 @@ type assigner struct {
 	cache     map[assignmentKey]assignment
 }
 
-func (a *assigner) setNodes(self topology.Node, nodes []topology.Node) {
+// setNodes reports whether an assignment may have changed.
+func (a *assigner) setNodes(self topology.Node, nodes []topology.Node) (isChanged bool) {
 	if a.cache != nil && len(a.cache) < maxCachedAssignmentCount && slices.Equal(nodes, a.nodes) {
-		return
+		return false
 	}
 	*a = assigner{self: self, nodes: nodes, candidates: []topology.Node{self}, isLeaving: true, cache: map[assignmentKey]assignment{}}
 	for _, node := range nodes {
@@ -48,6 +49,7 @@ func (a *assigner) setNodes(self topology.Node, nodes []topology.Node) {
 		}
 	}
 	a.isLeaving = a.isLeaving && len(a.candidates) > 1
+	return true
 }
 
 func formatRankKey(channelID uint64) string { return strconv.FormatUint(channelID, 16) }

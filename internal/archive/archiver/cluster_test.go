@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -53,20 +54,25 @@ const (
 
 // testCluster has one channel, its writer's window, and archivers, in virtual time.
 type testCluster struct {
-	t           *testing.T
-	store       archivetest.MemoryStore
-	fault       atomic.Int32
-	nodes       []*testNode
-	spoolLimit  int64
-	log         *mediatest.Log
-	tasks       sync.WaitGroup
-	viewerCount atomic.Int64
+	t            *testing.T
+	store        archivetest.MemoryStore
+	fault        atomic.Int32
+	nodes        []*testNode
+	spoolLimit   int64
+	log          *mediatest.Log
+	tasks        sync.WaitGroup
+	viewerCount  atomic.Int64
+	listingCount atomic.Int64
 	// previousEnd is what the writer has proven of the last lost timeline.
 	previousEnd media.TimelineEnd
 	// onPublish is nil, or passes each record to a testOrigin.
 	onPublish func(*media.Record)
 	// cachedChannel, unless it is nil, is what the archivers' caches have.
 	cachedChannel *archive.Channel
+	// idleChannels are further channels of the catalog, by name.
+	idleChannels map[string]archive.Channel
+	// subscriptionDelay is the time that a subscription waits for the tree's pace.
+	subscriptionDelay time.Duration
 	// dateOffset is the error of the writer's clock.
 	dateOffset time.Duration
 	// listOrigins and dialer reach a testOrigin.
@@ -83,6 +89,8 @@ type testCluster struct {
 	subscriptions map[*testSubscription]bool
 	fetchCount    int
 	selectedRungs media.RungSet
+	// Fetches of segments before firstFetchedSequence get no answer.
+	firstFetchedSequence uint64
 }
 
 type testNode struct {
@@ -139,6 +147,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 	for _, node := range nodes {
 		ctx, cancel := context.WithCancel(c.t.Context())
 		store, spool, requestCount := c.store, node.spool, new(atomic.Int64)
+		idleChannels := c.idleChannels
 		// A killed process completes no write.
 		spool.Intercept = func(_ context.Context, apply func() error) error {
 			if ctx.Err() != nil || node.hasDiskFault.Load() {
@@ -166,10 +175,15 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		}
 		archiver := New(ctx, Config{
 			MeasureFreeSize: func() int64 { return 0 },
-			Self:            node.Node, Directory: c, Archive: archive.New(store), Spool: spool, MeasureSpoolLimit: func(int64) int64 { return c.getSpoolLimit() },
+			Self:            node.Node, Directory: c, Archive: archive.New(listingCounter{store, &c.listingCount}), Spool: spool, MeasureSpoolLimit: func(int64) int64 { return c.getSpoolLimit() },
 			ListOrigins: c.listOrigins, ListSubscriptions: c.listChannels, Dialer: c.dialer,
-			Watch: c.watchChannel, ListBroadcasts: c.listBroadcasts, FindChannel: func(string) archive.Channel { return *cmp.Or(c.cachedChannel, new(c.getChannel())) },
-			ListChannels:  func() ([]archive.Channel, bool) { return []archive.Channel{c.getChannel()}, true },
+			Watch: c.watchChannel, ListBroadcasts: c.listBroadcasts, FindChannel: c.findChannel,
+			TakeChannelChanges: func() (map[string]archive.Channel, bool) {
+				changes := map[string]archive.Channel{channelName: c.getChannel()}
+				maps.Copy(changes, idleChannels)
+				idleChannels = nil
+				return changes, true
+			},
 			ConfirmCaches: func(context.Context) error { return c.getEtcdError() },
 			GetAudience:   func(string) Audience { return Audience{ViewerCount: int(c.viewerCount.Load())} }, Logger: slog.New(slog.DiscardHandler),
 		})
@@ -187,6 +201,13 @@ func (c *testCluster) getChannel() archive.Channel {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.channel
+}
+
+func (c *testCluster) findChannel(name string) archive.Channel {
+	if idle, isIdle := c.idleChannels[name]; isIdle {
+		return idle
+	}
+	return *cmp.Or(c.cachedChannel, new(c.getChannel()))
 }
 
 func (c *testCluster) getSpoolLimit() int64 {
@@ -236,6 +257,7 @@ func (c *testCluster) getWriterWindow() fanout.Window {
 
 func (c *testCluster) watchChannel(_ string, onChange func(fanout.View)) func() {
 	subscription := &testSubscription{onChange: onChange}
+	time.Sleep(c.subscriptionDelay)
 	c.update(func() {
 		c.subscriptions[subscription] = true
 		c.pushWindow(subscription, nil)
@@ -259,7 +281,7 @@ func (c *testCluster) pushWindow(subscription *testSubscription, sent *media.Rec
 	selectRungs := func(rungs, _ media.RungSet) { c.update(func() { c.selectedRungs = rungs }) }
 	subscription.onChange(fanout.View{ChannelID: testID.ChannelID, Window: subscription.window, SelectRungs: selectRungs, FetchPayload: func(_ media.RungSet, position media.Position) {
 		c.update(func() {
-			if record := subscription.window.FindRecord(position); record != nil && record.Payload == nil {
+			if record := subscription.window.FindRecord(position); record != nil && record.Payload == nil && position.Sequence >= c.firstFetchedSequence {
 				c.fetchCount++
 				c.pushWindow(subscription, c.getWriterWindow().FindRecord(position))
 			}

@@ -3,7 +3,6 @@ package archiver
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -37,6 +36,7 @@ type channelCoverage struct {
 
 // spoolMessage is the body of every message of the service.
 type spoolMessage struct {
+	// channels has, in a report, the records that the archiver has stored, and in the answer those that the origin keeps for it.
 	channels []channelCoverage
 	// channelIDs have chunks. Any archiver may collect offeredChannelIDs, and the others are left to their primaries.
 	channelIDs, offeredChannelIDs []uint64
@@ -45,6 +45,8 @@ type spoolMessage struct {
 	isDraining   bool
 	channelID    uint64
 	key          string
+	// fetchDelay is the time from a chunk's arrival to the next typeFetch.
+	fetchDelay time.Duration
 }
 
 func (m *spoolMessage) visitFields(f *codec.Fields) {
@@ -58,6 +60,7 @@ func (m *spoolMessage) visitFields(f *codec.Fields) {
 	f.UintList(5, &m.offeredChannelIDs)
 	f.TextList(6, &m.channelNames)
 	f.Bool(7, &m.isDraining)
+	codec.Int(f, 8, &m.fetchDelay)
 }
 
 func sendRequest(conn *wire.Conn, messageType wire.MessageType, request spoolMessage, file ...[]byte) (answer spoolMessage, payload []byte, err error) {
@@ -74,6 +77,7 @@ func (a *Archiver) followOrigins(ctx context.Context) {
 	stops := map[topology.Node]context.CancelFunc{}
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, reportInterval) {
 		a.updateParents()
+		a.backlog.removeExpiredOffers()
 		origins := a.ListOrigins()
 		for origin, stop := range stops {
 			if !slices.Contains(origins, origin) {
@@ -86,7 +90,9 @@ func (a *Archiver) followOrigins(ctx context.Context) {
 				originContext, stop := context.WithCancel(ctx)
 				stops[origin] = stop
 				a.tasks.Go(func() {
-					for isRunning := true; isRunning; isRunning = wait.Sleep(originContext, reportInterval) {
+					// A connection that has lasted is replaced at once, so that the recorders learn what the origin keeps before they fetch it.
+					for retryAt := time.Now(); wait.Sleep(originContext, time.Until(retryAt)); {
+						retryAt = time.Now().Add(reportInterval)
 						a.Logger.Debug("the connection to an origin's spool has ended", "origin", origin.Name, "error", a.followOrigin(originContext, origin))
 					}
 				})
@@ -120,6 +126,7 @@ func (a *Archiver) followOrigin(ctx context.Context, origin topology.Node) error
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
 	var answer spoolMessage
+	var nextFetchAt time.Time
 	for {
 		nextReportAt := time.Now().Add(reportInterval)
 		report := a.buildReport(slices.Concat((*a.namesByParent.Load())[origin.Name], answer.channelNames))
@@ -130,37 +137,61 @@ func (a *Archiver) followOrigin(ctx context.Context, origin topology.Node) error
 		if answer.isDraining && len(answer.channelNames)+len(answer.channelIDs) > 0 {
 			a.drainingOriginSeenAt.Store(new(time.Now()))
 		}
-		channelIDs := slices.DeleteFunc(answer.channelIDs, func(channelID uint64) bool {
-			return a.assign(channelID, origin.Region) != primary && !slices.Contains(answer.offeredChannelIDs, channelID)
-		})
-		// Half of the spool is left to live channels.
-		for len(channelIDs) > 0 && time.Now().Before(nextReportAt) && a.recordingContext.Err() == nil && a.spool.mediaSize.Load() <= a.spool.getLimit()/2 {
-			index := rand.IntN(len(channelIDs))
-			if isCollected, err := a.collectChunk(ctx, conn, channelIDs[index]); err != nil {
+		for _, kept := range answer.channels {
+			if running, isRunning := a.recorders.Load(kept.name); isRunning {
+				running.(*recorder).addKeptRecords(kept.coverage)
+			}
+		}
+		if a.canCollect() {
+			a.backlog.recordOffer(answer.channelIDs)
+		}
+		for channelIDs := a.selectCollectedChannels(answer, origin.Region); len(channelIDs) > 0 && a.canCollect(); {
+			if !nextFetchAt.Before(nextReportAt) || !wait.Sleep(ctx, time.Until(nextFetchAt)) || !time.Now().Before(nextReportAt) {
+				break
+			}
+			var isCollected bool
+			if isCollected, nextFetchAt, err = a.collectChunk(ctx, conn, channelIDs[0]); err != nil {
 				return err
 			} else if !isCollected {
-				channelIDs = slices.Delete(channelIDs, index, index+1)
+				channelIDs = channelIDs[1:]
 			}
 		}
 		wait.Sleep(ctx, time.Until(nextReportAt))
 	}
 }
 
+// canCollect leaves half of the spool to live channels.
+func (a *Archiver) canCollect() bool {
+	return a.recordingContext.Err() == nil && a.spool.mediaSize.Load() <= a.spool.getLimit()/2
+}
+
+// selectCollectedChannels returns the channels of which this node is the primary, and then those that are offered to any archiver.
+// The order is the same after each report, so one archiver completes a channel before the origin offers it to others.
+func (a *Archiver) selectCollectedChannels(answer spoolMessage, region string) []uint64 {
+	isPrimary := func(channelID uint64) bool { return a.assign(channelID, region) == primary }
+	own := slices.DeleteFunc(answer.channelIDs, func(channelID uint64) bool { return !isPrimary(channelID) })
+	others := slices.DeleteFunc(answer.offeredChannelIDs, isPrimary)
+	slices.Sort(own)
+	slices.Sort(others)
+	slices.Reverse(others) // Their primaries start at the other end.
+	return append(own, others...)
+}
+
 // collectChunk moves a channel's oldest chunk from an origin's spool to this node's.
-func (a *Archiver) collectChunk(ctx context.Context, conn *wire.Conn, channelID uint64) (isCollected bool, err error) {
+func (a *Archiver) collectChunk(ctx context.Context, conn *wire.Conn, channelID uint64) (isCollected bool, nextFetchAt time.Time, err error) {
 	answer, file, err := sendRequest(conn, typeFetch, spoolMessage{channelID: channelID})
-	if err != nil || answer.key == "" {
-		return false, err
+	if nextFetchAt = time.Now().Add(answer.fetchDelay); err != nil || answer.key == "" {
+		return false, nextFetchAt, err
 	}
 	if collected, err := decodeChunk(file); err != nil {
 		a.reportCorruption(fmt.Errorf("%s of an origin: %w", answer.key, err))
 	} else if entry, err := a.spool.writeChunk(ctx, collected); err != nil {
 		a.warn("an origin keeps a chunk that was not spooled", "channel", collected.Channel.Name, "error", err)
-		return false, nil
+		return false, nextFetchAt, nil
 	} else {
-		u, _ := a.enqueueChunk(entry)
-		u.collectedAt.Store(&entry.createdAt)
+		entry.isCollected = true
+		a.enqueueChunk(entry)
 	}
 	_, _, err = sendRequest(conn, typeRemove, spoolMessage{key: answer.key})
-	return true, err
+	return true, nextFetchAt, err
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -18,8 +16,8 @@ import (
 )
 
 const (
-	// janitorInterval separates the comparisons of settings, and listingInterval the listings that find what other nodes have scheduled.
-	janitorInterval, listingInterval = 2 * time.Second, 20 * time.Second
+	// janitorInterval separates the passes of the janitor, and those of its catalog.
+	janitorInterval = 2 * time.Second
 	// maxReviewCount bounds the concurrent reviews, each of which can hold 16 MiB.
 	maxReviewCount = 8
 	reviewTimeout  = 2 * time.Minute
@@ -34,89 +32,65 @@ const (
 // janitor applies retention to the recordings of the channels that rank this node first, deleted channels included.
 type janitor struct {
 	*Archiver
-	// channels has etcd's channels during a pass.
-	channels map[uint64]archive.Channel
+	catalog *catalog
+	// isBroadcasting has the names that had a writer after storeTime.
+	isBroadcasting map[string]bool
 	// storeTime is from the store's clock. agreedTime is the earlier of that and the local time, so one wrong clock deletes nothing.
 	// Both precede every read of settings by the reviews of a pass.
 	storeTime, agreedTime time.Time
 	startedAt             time.Time
 
 	assignments assigner
-
-	mutex sync.Mutex
-	// listingTime is when the next review is known to be due, or else listingInterval after the last listing.
-	listingTime time.Time
-	// applied has each channel's settings when its recordings were last known to be scheduled for them.
-	applied map[uint64]archive.Channel
 }
 
-func (j *janitor) run(ctx context.Context) {
-	j.startedAt = time.Now()
-	for wait.Sleep(ctx, janitorInterval) {
-		if err := j.runPass(ctx); err != nil && ctx.Err() == nil {
-			j.metrics.errorCount.Inc()
-			j.warn("retention will be applied later", "error", err)
-		}
+func (a *Archiver) startJanitor(ctx context.Context) {
+	j := &janitor{Archiver: a, catalog: newCatalog(a), startedAt: time.Now()}
+	for _, runPass := range []func(context.Context) error{j.runPass, j.catalog.runPass} {
+		a.tasks.Go(func() {
+			for wait.Sleep(ctx, janitorInterval) {
+				if err := runPass(ctx); err != nil && ctx.Err() == nil {
+					a.metrics.errorCount.Inc()
+					a.warn("retention will be applied later", "error", err)
+				}
+			}
+		})
 	}
 }
 
 func (j *janitor) runPass(ctx context.Context) error {
-	channels, isCurrent := j.ListChannels()
-	if !isCurrent { // An operator may have lengthened a retention.
+	if !j.catalog.applyChanges() { // An operator may have lengthened a retention.
 		return nil
 	}
 	// Each pass starts with current settings, and what it leaves is still due in the next.
 	ctx, cancel := context.WithTimeout(ctx, reviewTimeout)
 	defer cancel()
-	j.setChannels(channels)
 	j.assignments.setNodes(j.Self, j.Directory.ListNodes(topology.RoleArchiver))
-	var group errgroup.Group
-	group.SetLimit(maxReviewCount)
-	for _, channel := range channels {
-		if !j.isApplied(channel) && j.assignments.isJanitor(channel.ID) {
-			group.Go(func() error { return ignoreAbsence(j.syncChannel(ctx, channel.ID)) })
-		}
-	}
-	return errors.Join(group.Wait(), j.runDueReviews(ctx))
-}
-
-func (j *janitor) setChannels(channels []archive.Channel) {
-	j.channels = make(map[uint64]archive.Channel, len(channels))
-	for _, channel := range channels {
-		j.channels[channel.ID] = channel
-	}
-	maps.DeleteFunc(j.applied, func(id uint64, _ archive.Channel) bool { return j.channels[id].ID == 0 })
-}
-
-func (j *janitor) runDueReviews(ctx context.Context) error {
-	now := time.Now()
-	if !j.startListing(now) {
-		return nil
+	now, reviews := time.Now(), j.reviews.iterateReviews
+	if j.reviews.startListing(now) {
+		reviews = j.Archive.ListDueReviews(ctx, now.Add(listingInterval))
 	}
 	var group errgroup.Group
 	group.SetLimit(maxReviewCount)
+	prepareOnce := sync.OnceValue(func() error { return j.prepareReviews(ctx) })
 	// Of two concurrent reviews of one recording, the one that loses the root's swap would leave its thinned copy in the store.
-	isStarted, isPrepared := map[archive.RecordingID]bool{}, false
-	for review, err := range j.Archive.ListDueReviews(ctx, now.Add(listingInterval)) {
+	isStarted := map[archive.RecordingID]bool{}
+	for review, err := range reviews {
 		if err != nil {
 			return errors.Join(err, group.Wait())
 		} else if !j.assignments.isJanitor(review.ID.ChannelID) {
+			j.reviews.removeReview(review)
 			continue
 		}
-		if !isPrepared && review.DueSeconds <= now.Unix() {
-			if err := j.prepareReviews(ctx); err != nil {
-				j.expectReview(review)
-				return err
-			}
-			isPrepared = true
+		isDue := review.DueSeconds <= now.Unix()
+		if isDue && prepareOnce() != nil {
+			j.reviews.requestListing() // This one may be incomplete.
+			return prepareOnce()
 		}
-		if !isPrepared || review.DueSeconds > j.agreedTime.Unix() {
-			j.expectReview(review)
-			break
-		} else if isStarted[review.ID] {
-			j.expectReview(review)
+		if !isDue || review.DueSeconds > j.agreedTime.Unix() || isStarted[review.ID] {
+			j.reviews.addReview(review)
 			continue
 		}
+		j.reviews.removeReview(review)
 		isStarted[review.ID] = true
 		group.Go(func() error { return j.reviewRecording(ctx, review) })
 	}
@@ -138,70 +112,20 @@ func (j *janitor) prepareReviews(ctx context.Context) (err error) {
 	if err := j.ConfirmCaches(ctx); err != nil {
 		return err
 	}
-	channels, _ := j.ListChannels()
-	j.setChannels(channels)
+	j.catalog.applyChanges()
+	j.isBroadcasting = map[string]bool{}
+	for _, broadcast := range j.ListBroadcasts() {
+		j.isBroadcasting[broadcast.ChannelName] = true
+	}
 	return nil
 }
 
-func (j *janitor) startListing(now time.Time) (isDue bool) {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	if isDue = j.hasNewReview.Swap(false) || !now.Before(j.listingTime); isDue {
-		j.listingTime = now.Add(listingInterval)
-	}
-	return isDue
-}
-
-func (j *janitor) expectReview(review archive.Review) {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	if dueTime := time.Unix(review.DueSeconds, 0); dueTime.Before(j.listingTime) {
-		j.listingTime = dueTime
-	}
-}
-
 func (j *janitor) scheduleReview(ctx context.Context, review archive.Review) error {
-	j.expectReview(review)
-	return j.Archive.ScheduleReview(ctx, review)
-}
-
-func ignoreAbsence(_ archive.Channel, err error) error {
-	if errors.Is(err, archive.ErrNotFound) {
-		return nil
+	err := j.Archive.ScheduleReview(ctx, review)
+	if review.ScheduledAt = j.storeTime; err == nil {
+		j.reviews.addReview(review)
 	}
 	return err
-}
-
-func (j *janitor) isApplied(channel archive.Channel) bool {
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	return reflect.DeepEqual(j.applied[channel.ID], channel)
-}
-
-// syncChannel stores what is new in etcd's copy of a channel, if there is one, and returns the settings that apply.
-func (j *janitor) syncChannel(ctx context.Context, channelID uint64) (archive.Channel, error) {
-	// A pass can be long, so j.channels only gives the name.
-	current := j.FindChannel(j.channels[channelID].Name)
-	if current.ID != channelID {
-		return j.Archive.ReadChannel(ctx, channelID)
-	}
-	merged, err := j.Archive.UpdateChannel(ctx, current)
-	if err != nil {
-		return merged, err
-	}
-	isNew := !j.isApplied(current)
-	if isNew { // This node or a control node has scheduled the recordings.
-		j.expectReview(archive.Review{DueSeconds: time.Now().Unix() + 1})
-	}
-	if isNew || len(current.Labels) > 0 { // The channel's first recording can follow its last change.
-		if err := j.Archive.StoreLastLabels(ctx, current); err != nil {
-			return merged, err
-		}
-	}
-	j.mutex.Lock()
-	defer j.mutex.Unlock()
-	j.applied[channelID] = current
-	return merged, nil
 }
 
 func (j *janitor) reviewRecording(ctx context.Context, review archive.Review) error {
@@ -225,7 +149,7 @@ func (j *janitor) reviewRecording(ctx context.Context, review archive.Review) er
 }
 
 func (j *janitor) applyRetention(ctx context.Context, recording *archive.Recording) (dueDate time.Time, err error) {
-	channel, err := j.syncChannel(ctx, recording.ID.ChannelID)
+	channel, err := j.catalog.syncChannel(ctx, recording.ID.ChannelID)
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -247,7 +171,7 @@ func (j *janitor) applyRetention(ctx context.Context, recording *archive.Recordi
 
 // findInterruptionTime returns when an open recording whose broadcast is over counts as interrupted, and zero for any other.
 func (j *janitor) findInterruptionTime(ctx context.Context, recording *archive.Recording, channelName string) (time.Time, error) {
-	if recording.IsEnded || time.Since(j.findOldestChunkTime()) > gapDelay {
+	if recording.IsEnded || time.Since(j.findOldestChunkTime()) > gapDelay || !j.backlog.getOfferTime(recording.ID.ChannelID).IsZero() {
 		return time.Time{}, nil
 	}
 	interruptionTime := recording.GetAppendTime().Add(interruptionDelay)
@@ -255,7 +179,7 @@ func (j *janitor) findInterruptionTime(ctx context.Context, recording *archive.R
 	if delay := gapDelay - time.Since(j.startedAt); delay > 0 && interruptionTime.Before(j.agreedTime.Add(delay)) {
 		interruptionTime = j.agreedTime.Add(delay)
 	}
-	if j.FindChannel(channelName).ID != recording.ID.ChannelID || !slices.ContainsFunc(j.ListBroadcasts(), func(broadcast Broadcast) bool { return broadcast.ChannelName == channelName }) {
+	if j.FindChannel(channelName).ID != recording.ID.ChannelID || !j.isBroadcasting[channelName] {
 		return interruptionTime, nil
 	} else if interruptionTime.After(j.agreedTime) {
 		return time.Time{}, nil

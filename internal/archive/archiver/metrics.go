@@ -27,7 +27,7 @@ func newMetrics(a *Archiver) metrics {
 		channelCount:        factory.NewGauge(prometheus.GaugeOpts{Name: "vaselka_archive_channels", Help: "Channels that this archiver records."}),
 		uploadedSize:        newCounter("vaselka_archive_uploaded_bytes_total", "Bytes that this archiver has added to recordings."),
 		errorCount:          newCounter("vaselka_archive_errors_total", "Failed uploads and reviews, which are retried."),
-		droppedSegmentCount: newCounter("vaselka_archive_dropped_segments_total", "Segments whose media this archiver could not fetch or spool."),
+		droppedSegmentCount: newCounter("vaselka_archive_dropped_segments_total", "Segments whose media this archiver could not spool."),
 		missingSegmentCount: newCounter("vaselka_archive_missing_segments_total", "Segments that this archiver has marked as missing in recordings."),
 	}
 }

@@ -17,6 +17,9 @@ const (
 	spoolDelay = 7 * reportInterval
 	// historySpoolDelay lets archivers report to a new writer, whose history is older than spoolDelay at once.
 	historySpoolDelay = 3 * reportInterval
+	// minKeptAge is the age from which archivers leave an unreported segment to the spool. The window drops its payloads a second later,
+	// and each fetch would then cost the origin a read from a store.
+	minKeptAge = 4 * time.Second
 	// maxHeldSegmentCount bounds the memory of a channel while the spool's disk hangs. It exceeds a writer's history.
 	maxHeldSegmentCount = 2 * maxPendingCount
 )
@@ -65,11 +68,16 @@ type writtenChannel struct {
 	// segments is sorted by sequence number. covered has the records that need no further copy.
 	segments []*heldSegment
 	covered  coverage
+	// spooled has the records whose media has gone to the spool, most recently at spooledAt. isDropping reports that the last write failed.
+	spooled    coverage
+	spooledAt  time.Time
+	isDropping bool
 }
 
-func (c *writtenChannel) addRecord(record *media.Record, now time.Time) {
+// addRecord returns the number of uncovered segments that have exceeded maxHeldSegmentCount.
+func (c *writtenChannel) addRecord(record *media.Record, now time.Time) (droppedCount int) {
 	if record.Sequence < c.firstSequence {
-		return
+		return 0
 	}
 	index, isFound := slices.BinarySearchFunc(c.segments, record.Sequence, func(segment *heldSegment, sequence uint64) int {
 		return cmp.Compare(segment.sequence, sequence)
@@ -79,18 +87,58 @@ func (c *writtenChannel) addRecord(record *media.Record, now time.Time) {
 	}
 	segment := c.segments[index]
 	c.lastSequence = max(c.lastSequence, record.Sequence)
-	c.segments = slices.Delete(c.segments, 0, max(len(c.segments)-maxHeldSegmentCount, 0))
 	index, isFound = slices.BinarySearchFunc(segment.records, record.Part, func(held *media.Record, part int) int { return held.Part - part })
 	if isFound {
 		segment.records[index] = segment.records[index].MergePayload(record)
 	} else {
 		segment.records, segment.extendedAt = slices.Insert(segment.records, index, record), now
 	}
+	for ; len(c.segments) > maxHeldSegmentCount; c.segments = slices.Delete(c.segments, 0, 1) {
+		if !c.covered.containsRange(describeRecords(c.segments[0].records)) {
+			droppedCount++
+		}
+	}
+	return droppedCount
 }
 
 func (c *writtenChannel) addReport(report coverage) {
 	for _, reported := range report {
 		c.covered = c.covered.withRange(reported)
+	}
+}
+
+// listKeptRecords returns the records of the window that archivers need not fetch, because they will collect them from the spool.
+func (c *writtenChannel) listKeptRecords(now time.Time) (kept coverage) {
+	if c.tail != nil || c.isDropping {
+		return nil
+	}
+	if now.Sub(c.spooledAt) < partlog.RecordRetention {
+		kept = c.spooled
+	}
+	for _, segment := range c.segments {
+		records := segment.listLeadingRecords()
+		if now.Sub(segment.extendedAt) >= minKeptAge && segment.isClosed && len(records) == len(segment.records) &&
+			!c.covered.containsRange(describeRecords(records)) && len(c.listIncompleteRecords(records)) == 0 {
+			kept = kept.withRange(describeRecords(records))
+		}
+	}
+	return kept
+}
+
+// listIncompleteRecords returns those of a segment's leading records that lack a recorded rung.
+func (c *writtenChannel) listIncompleteRecords(records []*media.Record) (incomplete []*media.Header) {
+	for _, record := range records {
+		if record.MissingRungs()&selectRecordedRungs(records[0], c.channel.Settings) != 0 {
+			incomplete = append(incomplete, &record.Header)
+		}
+	}
+	return incomplete
+}
+
+// finishStoring follows the write of the result of takeDueSegments.
+func (c *writtenChannel) finishStoring(hasMedia bool) {
+	if c.isStoring, c.isDropping = false, !hasMedia; c.isDropping {
+		c.spooled = nil
 	}
 }
 
@@ -147,16 +195,14 @@ func (c *writtenChannel) takeDueSegments(now time.Time, isUrgent bool) (taken []
 		if !isOld && (!isUrgent || !c.isWithdrawn) && (!continuesChunk || !segment.isClosed) {
 			continue
 		}
-		awaitedCount := len(awaited)
-		for _, record := range records {
-			if record.MissingRungs()&selectRecordedRungs(records[0], c.channel.Settings) != 0 {
-				awaited, result.IsMediaLost = append(awaited, &record.Header), true
-			}
-		}
-		if result.IsMediaLost && !c.isWithdrawn && heldDuration < partlog.RecoveryPeriod {
+		incomplete := c.listIncompleteRecords(records)
+		if result.IsMediaLost = len(incomplete) > 0; !result.IsMediaLost {
+			c.spooled, c.spooledAt = c.spooled.withRange(describeRecords(records)), now
+		} else if !c.isWithdrawn && heldDuration < partlog.RecoveryPeriod {
+			awaited = append(awaited, incomplete...)
 			continue
 		}
-		taken, awaited, c.covered = append(taken, result), awaited[:awaitedCount], c.covered.withRange(describeRecords(records))
+		taken, c.covered = append(taken, result), c.covered.withRange(describeRecords(records))
 		if open = (chunk{result.id.BroadcastID, archive.Batch{Channel: c.channel, Segments: []archive.SourceSegment{result.SourceSegment}}}); open.isComplete() {
 			open = chunk{}
 		}

@@ -175,8 +175,7 @@ func (s *OriginSpool) storeCopy(ctx context.Context, file []byte) (key string) {
 	if key = s.findEqualChunk(newSpoolEntry("", 0, 0, copied)); key != "" || s.spool.mediaSize.Load() > s.spool.getLimit()/2 {
 		return key
 	}
-	_ = s.writeSlots.Acquire(ctx, 1) // It fails only if ctx ends.
-	defer s.writeSlots.Release(1)
+	defer s.acquireWriteSlot(len(file))()
 	entry, err := s.spool.writeChunk(ctx, copied)
 	if err != nil {
 		return ""

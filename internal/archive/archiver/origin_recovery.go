@@ -44,10 +44,15 @@ func readSegment(tail *replication.StoredTail, segment *takenSegment) bool {
 	return true
 }
 
-// storeSegments spools the result of writtenChannel.takeDueSegments. tail is that of the writtenChannel.
-func (s *OriginSpool) storeSegments(ctx context.Context, channel archive.Channel, segments []takenSegment, tail *replication.StoredTail) {
-	_ = s.writeSlots.Acquire(ctx, 1) // It fails only if ctx ends.
-	defer s.writeSlots.Release(1)
+// storeSegments spools the result of writtenChannel.takeDueSegments. tail is that of the writtenChannel. hasMedia reports that no chunk was dropped.
+func (s *OriginSpool) storeSegments(ctx context.Context, channel archive.Channel, segments []takenSegment, tail *replication.StoredTail) (hasMedia bool) {
+	size := 0
+	for _, segment := range segments {
+		for _, record := range segment.Records {
+			size += record.PayloadSize()
+		}
+	}
+	defer s.acquireWriteSlot(size)()
 	if tail != nil {
 		for index := range segments {
 			if !readSegment(tail, &segments[index]) {
@@ -56,9 +61,11 @@ func (s *OriginSpool) storeSegments(ctx context.Context, channel archive.Channel
 		}
 		segments = slices.DeleteFunc(segments, func(segment takenSegment) bool { return segment.Records == nil })
 	}
+	hasMedia = true
 	for _, built := range buildChunks(channel, segments) {
-		s.storeChunk(ctx, built)
+		hasMedia = s.storeChunk(ctx, built) && hasMedia
 	}
+	return hasMedia
 }
 
 // screenUnprovenChunk reports whether a chunk of records that may never have been committed can be uploaded. Otherwise it has

@@ -2,7 +2,6 @@ package archiver
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -53,7 +52,7 @@ func (s *OriginSpool) RegisterServices(server *wire.Server) {
 				answer = s.applyReport(conn, request.channels)
 			case typeFetch:
 				if fetched, file = s.readOldestChunk(ctx, conn, request.channelID); fetched != nil {
-					answer.key = fetched.key
+					answer.key, answer.fetchDelay = fetched.key, s.paceFetch()
 				}
 			case typeRemove:
 				if fetched != nil && fetched.key == request.key && s.dequeueChunk(conn, fetched) {
@@ -83,7 +82,14 @@ func (s *OriginSpool) applyReport(conn *wire.Conn, reports []channelCoverage) (a
 			answer.offeredChannelIDs = append(answer.offeredChannelIDs, channelID)
 		}
 	}
-	answer.channelNames = slices.Collect(maps.Keys(s.channels))
+	for name, channels := range s.channels {
+		answer.channelNames = append(answer.channelNames, name)
+		for _, written := range channels {
+			if kept := written.listKeptRecords(s.reportedAt); len(kept) > 0 {
+				answer.channels = append(answer.channels, channelCoverage{name, kept})
+			}
+		}
+	}
 	return answer
 }
 

@@ -28,8 +28,9 @@ import (
 const (
 	// markerKey exists once an archiver has connected. Without it the cluster records nothing, and so does the origin.
 	markerKey = "has-archivers"
-	// maxOriginWriteCount bounds the writes that compete with those of the log.
-	maxOriginWriteCount = 2
+	// maxOriginWriteSize bounds the bytes that compete with the writes of the log. It allows from 2 to 16 writes, because small ones
+	// wait for the disk's latency.
+	maxOriginWriteSize = 8 << 20
 	// reportTimeout is the time without any report after which no archiver counts as connected.
 	reportTimeout = 3 * reportInterval
 	// finalCopyTimeout bounds the time that Close adds to an exit for its copies.
@@ -64,6 +65,8 @@ type OriginSpool struct {
 	spool        spool
 	writeSlots   *semaphore.Weighted
 	hasArchivers atomic.Bool
+	// isBusy reports that the origin lacks spare CPU time.
+	isBusy atomic.Bool
 	// copyFailureCount counts the consecutive failures of copyToPeer.
 	copyFailureCount    atomic.Int64
 	droppedSegmentCount prometheus.Counter
@@ -75,6 +78,8 @@ type OriginSpool struct {
 	// channels has an element for each channel ID of a name, and one for its stored tail. Only the last can have a writer.
 	channels   map[string][]*writtenChannel
 	reportedAt time.Time
+	// nextFetchAt is when the pace allows the next chunk to be collected.
+	nextFetchAt time.Time
 	// uncopied has the entries of queues that no other origin is known to have: those that this process has built, or all in a drain.
 	uncopied []*spoolEntry
 }
@@ -82,7 +87,7 @@ type OriginSpool struct {
 // NewOriginSpool loads the chunks of an earlier process.
 func NewOriginSpool(ctx context.Context, config OriginSpoolConfig) *OriginSpool {
 	s := &OriginSpool{
-		OriginSpoolConfig: config, writeSlots: semaphore.NewWeighted(maxOriginWriteCount), warnings: rate.Sometimes{Interval: time.Minute},
+		OriginSpoolConfig: config, writeSlots: semaphore.NewWeighted(maxOriginWriteSize), warnings: rate.Sometimes{Interval: time.Minute},
 		queues: map[uint64]*chunkQueue{}, channels: map[string][]*writtenChannel{},
 	}
 	s.spool = spool{
@@ -168,7 +173,9 @@ func (s *OriginSpool) holdRecords(channelName string, records ...*media.Record) 
 	defer s.mutex.Unlock()
 	if written := s.findNewestChannel(channelName); written != nil {
 		for _, record := range records {
-			written.addRecord(record, now)
+			if count := written.addRecord(record, now); count > 0 {
+				s.droppedSegmentCount.Add(float64(count))
+			}
 		}
 	}
 }
@@ -255,10 +262,10 @@ func (s *OriginSpool) spoolDueSegments(ctx context.Context, tasks *sync.WaitGrou
 		}
 		if len(taken) > 0 {
 			tasks.Go(func() {
-				s.storeSegments(context.WithoutCancel(ctx), channel, taken, written.tail)
+				hasMedia := s.storeSegments(context.WithoutCancel(ctx), channel, taken, written.tail)
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
-				written.isStoring = false
+				written.finishStoring(hasMedia)
 			})
 		}
 	}
@@ -286,7 +293,7 @@ func (s *OriginSpool) takeDueSegments(written *writtenChannel, isUrgent bool) (c
 	return written.channel, taken, awaited
 }
 
-func (s *OriginSpool) storeChunk(ctx context.Context, built *chunk) {
+func (s *OriginSpool) storeChunk(ctx context.Context, built *chunk) (hasMedia bool) {
 	entry, err := s.spool.writeChunkOrHeaders(ctx, built)
 	if err != nil {
 		s.warn("segments that no archiver has reported were not spooled", "channel", built.Channel.Name, "error", err)
@@ -298,4 +305,12 @@ func (s *OriginSpool) storeChunk(ctx context.Context, built *chunk) {
 		s.mutex.Unlock()
 		s.enqueueChunk(entry)
 	}
+	return err == nil
+}
+
+// acquireWriteSlot blocks until size bytes may be written.
+func (s *OriginSpool) acquireWriteSlot(size int) (release func()) {
+	weight := int64(min(max(size, maxOriginWriteSize/16), maxOriginWriteSize/2))
+	_ = s.writeSlots.Acquire(context.Background(), weight) // It fails only if the context ends.
+	return func() { s.writeSlots.Release(weight) }
 }

@@ -39,10 +39,9 @@ type recorder struct {
 	stored    coverage
 
 	// channel has the newest known settings, which outlast the channel's deletion.
-	channel    archive.Channel
-	open       chunk
-	flushTime  time.Time
-	hasResumed bool
+	channel   archive.Channel
+	open      chunk
+	flushTime time.Time
 	// selectedRungs are the arguments of the last call of View.SelectRungs. It is nil before that.
 	selectedRungs *[2]media.RungSet
 }
@@ -55,6 +54,14 @@ func (r *recorder) getCoverage() coverage {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.stored
+}
+
+func (r *recorder) addKeptRecords(kept coverage) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, added := range kept {
+		r.assembler.kept = r.assembler.kept.withRange(added)
+	}
 }
 
 // run returns when ctx has ended. stopWatching ends the calls of handleView.
@@ -127,9 +134,7 @@ func (r *recorder) findChannel(channelID uint64) archive.Channel {
 }
 
 func (r *recorder) takeSegments(ctx context.Context) {
-	if !r.hasResumed && !r.skipStoredSegments(ctx) {
-		return
-	}
+	r.skipStoredSegments(ctx)
 	current, now := r.FindChannel(r.name), time.Now()
 	r.mutex.Lock()
 	view := r.view
@@ -158,9 +163,6 @@ func (r *recorder) takeSegments(ctx context.Context) {
 		if len(r.open.Segments) > 0 && !r.open.isContinuedBy(segment) {
 			r.flushChunk(ctx)
 		}
-		if segment.IsMediaLost {
-			r.metrics.droppedSegmentCount.Inc()
-		}
 		audience := r.GetAudience(r.name)
 		if first := segment.Records[0]; segment.isLate && first.IsDescribed {
 			audience = Audience{ViewerCount: first.ViewerCount}
@@ -177,12 +179,14 @@ func (r *recorder) takeSegments(ctx context.Context) {
 	}
 }
 
-// skipStoredSegments keeps a new subscription from fetching the whole window. It reports whether there is a window.
-func (r *recorder) skipStoredSegments(ctx context.Context) bool {
+// skipStoredSegments keeps a new subscription from fetching the whole window.
+func (r *recorder) skipStoredSegments(ctx context.Context) {
 	r.mutex.Lock()
-	segments := r.assembler.listPending()
+	segments := r.assembler.takeHistory()
 	r.mutex.Unlock()
-	r.hasResumed = len(segments) > 0
+	if len(segments) == 0 {
+		return
+	}
 	segments = r.selectStoredSegments(ctx, segments)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -190,7 +194,6 @@ func (r *recorder) skipStoredSegments(ctx context.Context) bool {
 		r.assembler.markStored(segment.Describe())
 		r.stored = r.stored.withSegment(segment.Describe())
 	}
-	return r.hasResumed
 }
 
 func (r *recorder) flushChunk(ctx context.Context) {

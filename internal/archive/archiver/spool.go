@@ -84,6 +84,8 @@ type spoolEntry struct {
 	id        archive.RecordingID
 	segments  []archive.Descriptor
 	createdAt time.Time
+	// isCollected reports that the chunk is from an origin's spool, so that the other archiver lacks it.
+	isCollected bool
 }
 
 func newSpoolEntry(key string, headerSize, size int, described *chunk) *spoolEntry {

@@ -3,7 +3,6 @@ package archiver
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -22,6 +21,9 @@ const (
 	yieldDelay = 500 * time.Millisecond
 	// gapDelay is how long an archiver waits for the other to supply segments before it marks them as missing.
 	gapDelay = 2*standbyDelay + 4*time.Second
+	// readInterval is the time after which a waiting archiver reads the recording again. gapReadInterval applies behind a gap: once
+	// the other archiver has filled that, this one must upload before the other's gapDelay ends.
+	readInterval, gapReadInterval = 2 * standbyDelay, standbyDelay / 2
 	// memoryTimeout is how long a chunk waits for its upload before it is spooled. The live window keeps it for much longer.
 	memoryTimeout = time.Second
 	// idleTimeout is how long an uploader keeps its recording's root without a chunk.
@@ -39,8 +41,6 @@ type uploader struct {
 	wake chan struct{}
 	// queue is sorted by sequence number, and guarded by Archiver.mutex.
 	queue []*spoolEntry
-	// collectedAt is nil, or when an origin last supplied a chunk.
-	collectedAt atomic.Pointer[time.Time]
 
 	// recording is nil if it must be read. readAt is when it was last known to be current.
 	recording *archive.Recording
@@ -168,18 +168,18 @@ func (u *uploader) advance(ctx context.Context, entry *spoolEntry, hasEnd bool) 
 			return time.Time{}, err
 		}
 	}
-	var delay time.Duration
+	delay, maxRootAge := time.Duration(0), readInterval
 	offered := *needed
 	offered.PreviousEnd = u.findPreviousEnd(entry)
 	switch {
 	case u.recording.WouldMarkGap(offered):
-		if collectedAt := u.collectedAt.Load(); collectedAt != nil && collectedAt.After(u.progressAt) {
-			u.progressAt = *collectedAt
+		if offeredAt := u.backlog.getOfferTime(u.id.ChannelID); offeredAt.After(u.progressAt) {
+			u.progressAt = offeredAt
 		}
 		if stopTime := u.stopTime.Load(); stopTime == nil || time.Now().Before(*stopTime) {
-			delay = gapDelay
+			delay, maxRootAge = gapDelay, gapReadInterval
 		}
-	case needed.Sequence < u.recording.GetEndSequence() || u.isPrimary(u.id.ChannelID):
+	case needed.Sequence < u.recording.GetEndSequence() || u.isPrimary(u.id.ChannelID) || entry.isCollected:
 	case u.isSubstitute:
 		if dueTime = entry.createdAt.Add(yieldDelay); time.Now().Before(dueTime) {
 			return dueTime, nil
@@ -192,7 +192,7 @@ func (u *uploader) advance(ctx context.Context, entry *spoolEntry, hasEnd bool) 
 	if dueTime = slices.MaxFunc([]time.Time{entry.createdAt, u.progressAt}, time.Time.Compare).Add(delay); delay == 0 || !u.readAt.Before(dueTime) {
 		return time.Time{}, u.uploadChunk(ctx, entry)
 	}
-	if time.Now().Before(dueTime) && time.Since(u.readAt) < 2*standbyDelay {
+	if time.Now().Before(dueTime) && time.Since(u.readAt) < maxRootAge {
 		return dueTime, nil
 	}
 	return time.Time{}, u.readRecording(ctx)
@@ -296,7 +296,7 @@ func (u *uploader) appendChunk(ctx context.Context, entry *spoolEntry, read *chu
 		return nil
 	}
 	if u.recording.Revision == 1 {
-		u.hasNewReview.Store(true)
+		u.reviews.addReview(archive.Review{ID: u.id, ScheduledAt: u.readAt}) // Append has stored it.
 	}
 	u.metrics.uploadedSize.Add(float64(entry.size))
 	if count := u.recording.MissingSegmentCount - missingCount; count > 0 {

@@ -30,6 +30,8 @@ type parent struct {
 	isolatedAt, isolatedUntil time.Duration
 	// recentSize is the number of bytes received. It halves with each periodic barrier.
 	recentSize int
+	// nextSubscriptionAt paces an archiver's subscriptions.
+	nextSubscriptionAt time.Duration
 	// fetchCounts holds the unanswered fetches of each lane.
 	fetchCounts [laneCount]int
 	// backfillQueue holds the channels that may lack payloads, which take turns.
@@ -158,7 +160,7 @@ func (t *tree) handleParentMessage(now time.Duration, sender *parent, received m
 
 // subscribeUpstream subscribes at the channel's parent, if it has one and needs to.
 func (t *tree) subscribeUpstream(now time.Duration, state *channel) {
-	if route := &state.route; route.parent != nil && route.subscribedTo == nil && state.isBroadcasting && state.needsMedia() {
+	if route := &state.route; route.parent != nil && route.subscribedTo == nil && state.isBroadcasting && state.needsMedia() && t.admitSubscription(now, state) {
 		t.sendSubscription(now, state, route.parent)
 	}
 }
@@ -166,7 +168,7 @@ func (t *tree) subscribeUpstream(now time.Duration, state *channel) {
 // subscribeEarly makes a new channel subscribe at a far node together with the probe, which saves its first viewer a round trip.
 func (t *tree) subscribeEarly(now time.Duration, state *channel) {
 	route, probed := &state.route, state.search.lastProbed
-	isFirstChoice := probed.isRelay() || t.self.Role != topology.RoleEdge || !t.hasRelays()
+	isFirstChoice := t.self.Role != topology.RoleArchiver && (probed.isRelay() || t.self.Role != topology.RoleEdge || !t.hasRelays())
 	if route.parent == nil && route.subscribedTo == nil && !route.isEarlySubscriptionRefused && state.resultStart == 0 && state.needsMedia() &&
 		probed.isFar() && isFirstChoice {
 		t.sendSubscription(now, state, probed)
