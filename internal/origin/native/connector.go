@@ -169,6 +169,9 @@ func (c *connector) selectAddress(ctx context.Context, previous string) string {
 			return distant
 		}
 		c.retry.recordProbeDuration(c.silent.takeAnswers(c.getSearchContext(ctx), addresses))
+		if late := c.silent.connected; late.handshake != nil && slices.Contains(addresses, late.address) {
+			return late.address
+		}
 		start := slices.Index(addresses, previous) + 1
 		if start == 0 {
 			start = c.distant.homeFailureCount
@@ -188,7 +191,7 @@ func (c *connector) runConnection(ctx context.Context, address string) error {
 	defer cancel()
 	keepAttempt := context.AfterFunc(c.getSearchContext(ctx), cancel)
 	defer keepAttempt()
-	conn, err := c.connect(ctx, address)
+	conn, pending, err := c.connect(ctx, address)
 	if c.hasConnected = err == nil; c.hasConnected {
 		defer conn.Close()
 		context.AfterFunc(ctx, conn.Close)
@@ -203,7 +206,9 @@ func (c *connector) runConnection(ctx context.Context, address string) error {
 		}
 	}
 	if isTimeout(err) {
-		c.silent.add(sessionContext, address, c.retry.timeout+c.retry.roundTrip)
+		c.silent.add(sessionContext, address, c.retry.timeout+c.retry.roundTrip, pending)
+	} else {
+		pending.discard()
 	}
 	return err
 }
@@ -275,7 +280,8 @@ func (c *connector) dialSocket(ctx context.Context, address string) (net.Conn, e
 	return wire.DialTCP(ctx, address)
 }
 
-func (c *connector) connect(ctx context.Context, address string) (conn *wire.Conn, err error) {
+// connect returns pending, with an error, if a handshake is still in progress.
+func (c *connector) connect(ctx context.Context, address string) (conn *wire.Conn, pending *handshake, err error) {
 	options := encoderOptions
 	if c.config.ListOrigins != nil {
 		origins, isAtAddress := c.config.ListOrigins(), func(origin topology.Node) bool { return origin.PeerAddress == address }
@@ -285,8 +291,11 @@ func (c *connector) connect(ctx context.Context, address string) (conn *wire.Con
 		isDistant := slices.ContainsFunc(origins, func(origin topology.Node) bool { return isAtAddress(origin) && origin.Region != c.config.Region })
 		c.retry.roundTrip = 0
 		options.SilenceTimeout = c.retry.getTimeout()
+		if !isDistant {
+			return c.connectWithinRegion(ctx, address, options)
+		}
 		conn, c.retry.roundTrip, err = Peer{address, isDistant}.dial(ctx, c.config.PeerDialer, adapterService, options)
-		return conn, err
+		return conn, nil, err
 	}
 	options.SilenceTimeout = c.retry.getTimeout()
 	socket := c.regions.takeSocket(address)
@@ -294,11 +303,29 @@ func (c *connector) connect(ctx context.Context, address string) (conn *wire.Con
 		dialContext, cancel := context.WithTimeout(ctx, options.SilenceTimeout)
 		defer cancel()
 		if socket, err = c.dialPublicPort(dialContext, address, c.retry.timeout+c.retry.roundTrip); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	_ = socket.SetDeadline(time.Time{})
-	return wire.NewConn(socket, options), nil
+	return wire.NewConn(socket, options), nil, nil
+}
+
+func (c *connector) connectWithinRegion(ctx context.Context, address string, options wire.Options) (_ *wire.Conn, pending *handshake, _ error) {
+	if pending = c.silent.takeHandshake(address); pending == nil {
+		pending = startHandshake(max(min(handshakeTimeoutFactor*options.SilenceTimeout, maxSilenceTimeout), options.SilenceTimeout),
+			func(ctx context.Context) (*wire.Conn, error) {
+				return c.config.PeerDialer.Dial(ctx, address, adapterService, options)
+			})
+	}
+	ctx, cancel := context.WithTimeout(ctx, options.SilenceTimeout)
+	defer cancel()
+	if !pending.waitUntilDone(ctx) {
+		return nil, pending, fmt.Errorf("connect to origin %s: %w", address, ctx.Err())
+	}
+	if pending.err == nil {
+		pending.conn.SetSilenceTimeout(options.SilenceTimeout)
+	}
+	return pending.conn, nil, pending.err
 }
 
 // probeAddress implements silentOrigins.probe. The kernel of a paused origin accepts connections, so that proves nothing.

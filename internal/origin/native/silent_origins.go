@@ -16,32 +16,45 @@ type silentOrigins struct {
 	probe   func(ctx context.Context, address string, timeout time.Duration) error
 	cancels map[string]context.CancelFunc
 	answers chan probeAnswer
+	// connected is the first answer that has an unused connection, or the zero value.
+	connected probeAnswer
 }
 
 // probeAnswer ends an address's silence. A refused connection does so too.
 type probeAnswer struct {
 	address  string
 	duration time.Duration
+	// handshake is nil unless the attempt's own has succeeded late.
+	handshake *handshake
 }
 
 func isTimeout(err error) bool {
 	return errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded)
 }
 
-// add starts to probe an address that was silent for timeout.
-func (s *silentOrigins) add(ctx context.Context, address string, timeout time.Duration) {
+// add starts to probe an address that was silent for timeout. pending, unless it is nil, is the attempt's handshake, and the first probe.
+func (s *silentOrigins) add(ctx context.Context, address string, timeout time.Duration, pending *handshake) {
 	if s.cancels == nil {
 		s.cancels, s.answers = map[string]context.CancelFunc{}, make(chan probeAnswer)
 	} else if s.cancels[address] != nil {
+		pending.discard()
 		return
 	}
 	ctx, s.cancels[address] = context.WithCancel(ctx)
 	go func(answers chan<- probeAnswer) {
+		if pending != nil && pending.waitUntilDone(ctx) && pending.err == nil {
+			select {
+			case answers <- probeAnswer{address, pending.duration, pending}:
+				return
+			case <-ctx.Done():
+			}
+		}
+		pending.discard()
 		for ctx.Err() == nil {
 			timeout = min(2*timeout, maxSilenceTimeout)
 			if startTime := time.Now(); !isTimeout(s.probe(ctx, address, timeout)) {
 				select {
-				case answers <- probeAnswer{address, time.Since(startTime)}:
+				case answers <- probeAnswer{address: address, duration: time.Since(startTime)}:
 				case <-ctx.Done():
 				}
 				return
@@ -55,7 +68,18 @@ func (s *silentOrigins) clear() {
 	for _, cancel := range s.cancels {
 		cancel()
 	}
-	s.cancels, s.answers = nil, nil
+	s.connected.handshake.discard()
+	s.cancels, s.answers, s.connected = nil, nil, probeAnswer{}
+}
+
+// takeHandshake returns the one that has succeeded late at address, or nil. It discards any other.
+func (s *silentOrigins) takeHandshake(address string) *handshake {
+	answer := s.connected
+	if s.connected = (probeAnswer{}); answer.address != address {
+		answer.handshake.discard()
+		return nil
+	}
+	return answer.handshake
 }
 
 func (s *silentOrigins) contains(address string) bool { return s.cancels[address] != nil }
@@ -82,7 +106,11 @@ func (s *silentOrigins) takeAnswers(ctx context.Context, addresses []string) (lo
 		}
 		s.cancels[answer.address]()
 		delete(s.cancels, answer.address)
-		longest = max(longest, answer.duration)
+		if longest = max(longest, answer.duration); s.connected.handshake == nil {
+			s.connected = answer
+		} else {
+			answer.handshake.discard()
+		}
 	}
 	return longest
 }

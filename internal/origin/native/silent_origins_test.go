@@ -9,9 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/origin/native"
 	"vaselka/internal/transport/memnet"
 	"vaselka/internal/transport/wait"
+	"vaselka/internal/transport/wire"
 )
 
 // A writer that recovers waits for its encoder for packager.LossTimeout, 1.5 s.
@@ -70,6 +72,26 @@ func TestStoppedOriginsDoNotDelayTheReturnToARecoveredOne(t *testing.T) {
 			writer.accept(native.Acceptance{})
 			require.Less(t, time.Since(recoveryTime), 600*time.Millisecond, "outage=%v", outage)
 			require.Less(t, dialCount, len(addresses)*int(outage/(100*time.Millisecond)), "the rounds do not back off")
+		})
+	}
+}
+
+func TestAdapterWithASlowLinkKeepsItsFirstHandshake(t *testing.T) {
+	for _, dialDuration := range []time.Duration{450 * time.Millisecond, 850 * time.Millisecond} {
+		memnet.RunTest(t, func(t *testing.T) {
+			writer, startTime := startOrigin(t), time.Now()
+			origins := []topology.Node{{PeerAddress: writer.peerAddress}, {PeerAddress: "other:1"}, {PeerAddress: "other:2"}, {PeerAddress: "other:3"}}
+			dialer := wire.Dialer{TLSConfig: writer.tlsConfig, DialSocket: func(ctx context.Context, _ string) (net.Conn, error) {
+				if !wait.Sleep(ctx, dialDuration) {
+					return nil, ctx.Err()
+				}
+				return memnet.Dial(ctx, writer.peerAddress)
+			}}
+			publisher := startPublisher(t, native.PublisherConfig{ListOrigins: func() []topology.Node { return origins }, PeerDialer: dialer})
+			conn := writer.accept(native.Acceptance{})
+			require.Less(t, time.Since(startTime), dialDuration+300*time.Millisecond)
+			writeFrames(t, publisher, 0)
+			requireFrames(t, conn, 0)
 		})
 	}
 }
