@@ -90,8 +90,7 @@ type broadcast struct {
 	// loadedCueIDs is nil unless the packager awaits the IDs that earlier writers have used.
 	loadedCueIDs <-chan []metadata.Entry[struct{}]
 	// hasMarks reports that an encoder has sent a cue. etcd's use of its quota is then followed, to be known at the next one.
-	hasMarks     bool
-	waitingMarks []waitingMark
+	hasMarks bool
 	// releaseTime is when the writer of an ended or unstarted broadcast is released.
 	releaseTime    time.Time
 	isEndCommitted bool
@@ -133,6 +132,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		packager:            resumed,
 		path:                encoderPath{inputTime: now},
 		progressTime:        now.Add(-writer.FencedDuration),
+		hasMarks:            resumed.HasWaitingMarks(),
 		streamKeyID:         cmp.Or(resumed.Progress().StreamKeyID, writer.StreamKeyID), // etcd may be behind the log.
 		source:              writer.Source,
 		committed:           resumed.Progress(),

@@ -196,3 +196,28 @@ func TestEncodersCuesBeyondTheBurstWaitAndKeepTheirFrame(t *testing.T) {
 		require.WithinDuration(t, cues[0].StartDate, cues[cueCount-1].StartDate, 50*time.Millisecond)
 	})
 }
+
+func TestEncodersWaitingCueOutlastsItsWriter(t *testing.T) {
+	t.Parallel()
+	const cueCount = 24
+	listedIDs := map[string]bool{}
+	memnet.RunTest(t, func(t *testing.T) {
+		channel := startCluster(t).createChannel(t)
+		host := channel.startHost(0).publishInBackground()
+		channel.waitForKind(media.KindPart)
+		for index := range cueCount {
+			require.NoError(t, host.WriteCue(media.Cue{ID: fmt.Sprint(index)}, 0))
+		}
+		time.Sleep(time.Second)
+		channel.cluster.findNode(channel.readState().WriterName()).stop()
+		time.Sleep(20 * time.Second)
+		records := channel.listRecords()
+		require.Greater(t, len(records), 100, "the show continues")
+		for _, record := range records {
+			for _, cue := range record.Cues {
+				listedIDs[cue.ID] = true
+			}
+		}
+	})
+	require.Len(t, listedIDs, cueCount)
+}

@@ -1,7 +1,6 @@
 package origin_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,33 +12,6 @@ import (
 	"vaselka/internal/origin/packager"
 	"vaselka/internal/transport/memnet"
 )
-
-func TestKnownIssueEncodersWaitingCueIsLostWithItsWriter(t *testing.T) {
-	t.Parallel()
-	const cueCount = 24
-	listedIDs := map[string]bool{}
-	memnet.RunTest(t, func(t *testing.T) {
-		channel := startCluster(t).createChannel(t)
-		host := channel.startHost(0).publishInBackground()
-		channel.waitForKind(media.KindPart)
-		for index := range cueCount {
-			require.NoError(t, host.WriteCue(media.Cue{ID: fmt.Sprint(index)}, 0))
-		}
-		time.Sleep(time.Second)
-		channel.cluster.findNode(channel.readState().WriterName()).stop()
-		time.Sleep(20 * time.Second)
-		records := channel.listRecords()
-		require.Greater(t, len(records), 100, "the show continues")
-		for _, record := range records {
-			for _, cue := range record.Cues {
-				listedIDs[cue.ID] = true
-			}
-		}
-	})
-	require.NotEmpty(t, listedIDs)
-	require.Less(t, len(listedIDs), cueCount, "if every cue is listed, make this test assert that")
-	t.Skipf("expected failure of LOSS-613: %d of %d cues were listed", len(listedIDs), cueCount)
-}
 
 func TestKnownIssueNewTimelineDoesNotResumeARunningCaption(t *testing.T) {
 	t.Parallel()

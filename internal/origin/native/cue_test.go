@@ -21,6 +21,5 @@ func TestEncodersCueThatIsNotUTF8IsDroppedAlone(t *testing.T) {
 	receiver, err := packager.New(packager.Config{}, time.Now())
 	require.NoError(t, err)
 	require.NoError(t, receiver.StartSession(1, format, time.Now()))
-	mark, _ := receiver.ReceiveMark(0, received.Marks[0].Cue, 0)
-	require.ErrorIs(t, receiver.CheckMark(mark), media.ErrCueEncoding)
+	require.ErrorIs(t, receiver.AddMark(0, received.Marks[0].Cue, 0, packager.MarkAdmission{}), media.ErrCueEncoding)
 }

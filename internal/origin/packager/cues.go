@@ -39,9 +39,8 @@ type pendingCue struct {
 	arrival arrival
 	// The operator's request has arrived between the captures of the frames with earliestRequestDate and requestDate.
 	earliestRequestDate, requestDate time.Time
-	// markSession is the session whose decode time markTime is, or nil for a cue that is not an encoder's mark.
-	markSession *session
-	markTime    int64
+	// mark is nil for a cue that is not an encoder's.
+	mark *mark
 }
 
 func (p *Packager) newPendingCue(command CueCommand, now time.Time) pendingCue {
@@ -106,31 +105,6 @@ func (p *Packager) AddCueCommand(command CueCommand, now time.Time) (*CueResult,
 	pending := p.newPendingCue(command, now)
 	return pending.result, p.addPendingCue(pending)
 }
-
-// Mark is an encoder's cue.
-type Mark struct{ pending pendingCue }
-
-// ReceiveMark takes a cue that is an entry of the current session, for the frame with the given decode time. isNew is false if the
-// session has had the entry.
-func (p *Packager) ReceiveMark(entry uint64, cue media.Cue, decodeTime int64) (_ Mark, isNew bool) {
-	s := p.session
-	isNew = entry >= s.nextMarkEntry
-	s.nextEntry, s.nextMarkEntry = max(s.nextEntry, entry+1), max(s.nextMarkEntry, entry+1)
-	command := CueCommand{Action: CueStart, Cue: media.Cue{ID: cue.ID, Attributes: cue.Attributes}}
-	return Mark{pendingCue{command: command, result: new(CueResult), markSession: s, markTime: decodeTime}}, isNew
-}
-
-// CheckMark returns the refusal that the next record would have for the mark. An encoder receives no result.
-func (p *Packager) CheckMark(mark Mark) error {
-	if err := mark.pending.command.Validate(); err != nil || p.last == nil {
-		return err
-	}
-	_, err := p.tryCommand(p.predictCues(mark.pending), pendingCue{command: mark.pending.command})
-	return err
-}
-
-// StartMark queues the mark for the next record.
-func (p *Packager) StartMark(mark Mark) error { return p.addPendingCue(mark.pending) }
 
 func (p *Packager) addPendingCue(added pendingCue) error {
 	if err := cmp.Or(added.command.Validate(), p.checkQueueLength(added)); err != nil {
@@ -208,11 +182,11 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 // selectStartDate returns the date at which a pending cue without a StartDate starts, if the record of header adds it.
 func (p *Packager) selectStartDate(pending pendingCue, header *media.Header, startTime int64, now time.Time) time.Time {
 	switch date := calculateCommandDate(header); {
-	case pending.markSession == nil:
+	case pending.mark == nil:
 		// The bound applies if this node's clock is behind that of the dates, and no frame has shown that yet.
 		return selectLaterTime(pending.requestDate, date.Add(pending.arrival.latestTime.Sub(now)-maxDateLead).Truncate(time.Millisecond))
-	case pending.markSession == p.session && header.Kind == media.KindPart:
-		offset := min(max(pending.markTime-startTime, -maxMarkOffset), maxMarkOffset)
+	case pending.mark.sessionID == p.session.id && header.Kind == media.KindPart:
+		offset := min(max(pending.mark.decodeTime-startTime, -maxMarkOffset), maxMarkOffset)
 		return addTicks(header.CaptureDate, offset).Truncate(time.Millisecond)
 	default:
 		return date

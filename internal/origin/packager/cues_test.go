@@ -40,8 +40,7 @@ func runCueCommand(t *testing.T, s *simulator, action packager.CueAction, cue me
 func TestCuesStayInEveryHeaderUntilTheyLeaveTheWindow(t *testing.T) {
 	s := newSimulator(t, getDefaultSettings())
 	s.runFor(time.Second)
-	mark, _ := s.packager.ReceiveMark(s.nextEntry, media.Cue{ID: "host"}, 2*media.Timescale)
-	require.NoError(t, s.packager.StartMark(mark))
+	require.NoError(t, s.packager.AddMark(s.nextEntry, media.Cue{ID: "host"}, 2*media.Timescale, buildAdmission(true)))
 	s.nextEntry++
 	operator := runCueCommand(t, s, packager.CueStart, buildCue("operator", "DURATION=1m"), nil)
 	require.Equal(t, epoch.Add(time.Second), operator.StartDate)

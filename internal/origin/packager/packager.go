@@ -96,6 +96,7 @@ type Packager struct {
 	unlistedDuration int64
 	recentCues       CueHistory
 	pendingCues      []pendingCue
+	waitingMarks     []mark
 	pendingCaptions  []pendingCaption
 	outputs          []Output
 	captionInheritance
@@ -298,6 +299,7 @@ func (p *Packager) emitRecord(record *media.Record, progress Progress, now time.
 		record.Ladder = p.last.Ladder
 	}
 	record.Cues = p.takeCues(&record.Header, progress.StartTime, now)
+	p.ageWaitingMarks(record.Duration)
 	record.ResumeState = p.encodeState(record.CaptureDate)
 	// The caller sets Timeline and Index while the packager still reads its header, so the packager keeps a copy.
 	header := record.Header

@@ -37,6 +37,7 @@ type resumeState struct {
 	restatementMask                                      uint64
 	delayCorrection                                      DelayCorrection
 	standbyLag                                           standbyLag
+	waitingMarks                                         []mark
 }
 
 type rungState struct {
@@ -75,6 +76,7 @@ func (s *resumeState) visitFields(f *codec.Fields) {
 	f.Duration(27, &s.standbyLag.duration, time.Millisecond)
 	f.Duration(28, &s.delayCorrection.CatchUp, time.Millisecond)
 	f.Duration(29, &s.standbyLag.catchUp, time.Millisecond)
+	codec.List(f, 30, &s.waitingMarks, (*mark).visitFields)
 }
 
 func (r *rendition) visitFields(f *codec.Fields) {
@@ -108,7 +110,7 @@ func (p *Packager) encodeState(recordDate time.Time) []byte {
 		nextMarkEntry: max(s.nextMarkEntry, s.nextEntry), nextAudioEntry: s.audio.nextEntryNumber(s.nextEntry),
 		gapCount: p.gapCount, recentCues: p.recentCues, clock: s.clock, source: p.source, shift: s.shift,
 		recordedClock: p.describeClock(), restatementMask: p.restatements.buildMask(recordDate),
-		delayCorrection: s.delayCorrection, standbyLag: p.standbyLag,
+		delayCorrection: s.delayCorrection, standbyLag: p.standbyLag, waitingMarks: p.waitingMarks,
 	}
 	state.segment.startTime -= s.cutTime
 	for index := range s.rungs {
@@ -169,7 +171,7 @@ func (p *Packager) decodeState(encoded []byte) error {
 	p.session, p.segment, p.gapCount, p.recentCues = s, state.segment, state.gapCount, state.recentCues
 	p.segment.startTime += s.cutTime
 	p.source, p.recordedClock = state.source, state.recordedClock
-	s.delayCorrection, p.standbyLag = state.delayCorrection, state.standbyLag
+	s.delayCorrection, p.standbyLag, p.waitingMarks = state.delayCorrection, state.standbyLag, state.waitingMarks
 	p.restatements.addMask(state.restatementMask, p.last.CaptureDate)
 	return s.buildInitSections(s.format.Video)
 }
