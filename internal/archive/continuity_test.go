@@ -160,3 +160,15 @@ func TestGapsOfAnySegmentDurationAreMarkedUntilEverySegmentHasArrived(t *testing
 		})
 	}
 }
+
+// After the loss of two regions, a writer can have the timelines on both sides of one that it lacks.
+func TestTimelineThatAWindowSkipsIsMarkedAndFilled(t *testing.T) {
+	const segmentCount = 18
+	all := buildSegments(3, segmentCount, 5)
+	third := all[2*segmentCount:]
+	third[segmentCount-1].PreviousEnd = third[0].PreviousEnd // The second region has returned by then.
+	third[0].PreviousSequence, third[0].PreviousEnd = all[segmentCount-1].Records[0].Sequence, media.TimelineEnd{}
+	recording := appendBatches(t, nil, all[:segmentCount], third[:segmentCount-1])
+	require.GreaterOrEqual(t, countMarks(t, recording), segmentCount)
+	requireComplete(t, appendBatches(t, recording, all[segmentCount:]), all)
+}

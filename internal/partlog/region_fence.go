@@ -191,16 +191,6 @@ func (t *takeover) sendFenceRequests(members []Member) {
 	}
 }
 
-// abandonRegion is abandonGeneration without the earlier timelines. The new writer may reach their stores, and no store of the lost one. An
-// archiver would take such a window for the whole broadcast, and leave no room in the recording for the lost timeline. If that is the
-// broadcast's first, the earlier ones belong to other recordings, and stay.
-func (t *takeover) abandonRegion() (closed State, needsTimeline bool) {
-	if closed, needsTimeline = t.abandonGeneration(); needsTimeline && closed.Timeline != closed.BroadcastID() {
-		closed.ClosedGenerations = slices.DeleteFunc(slices.Clone(closed.ClosedGenerations), func(g ClosedGeneration) bool { return g.Timeline != closed.Timeline })
-	}
-	return closed, needsTimeline
-}
-
 // measureFencedDuration returns WriterInfo.FencedDuration. t may be nil.
 func (t *takeover) measureFencedDuration() time.Duration {
 	if t == nil || t.leaseEnd == 0 {

@@ -144,7 +144,7 @@ func (t *takeover) advance() {
 		c.cancelTakeover(fmt.Errorf("%w: origin %q is draining or unregistered, or its disk has failed", ErrUnavailable, t.node.self.Name))
 	case isFenced:
 		t.endStep(&t.timing.Seal)
-		t.openGeneration(t.abandonRegion())
+		t.openGeneration(t.abandonGeneration())
 	case c.state.IsClosing || t.reports != nil:
 		t.endStep(&t.timing.Intent)
 		t.sealMembers()

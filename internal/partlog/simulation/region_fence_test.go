@@ -74,19 +74,3 @@ func TestOriginsInTwoRegionsReplaceEachOther(t *testing.T) {
 		c.requireFenceOutlastsLease(w.listRegionHosts(0)[0])
 	})
 }
-
-// LOSS-611: a writer that replaces a region forgets the timelines before the lost one, although their region may be back.
-func TestKnownIssueSecondLossOfARegionDropsTheFirstTimeline(t *testing.T) {
-	forEachRegionalWorld(t, 1, func(w *world) {
-		c, first := w.channels[0], w.channels[0].state.Timeline
-		for index := range 2 {
-			c.encoderHosts = w.listRegionHosts(index + 1)
-			w.failRegion(regionFaults[0], index, 4*time.Second)
-			w.runUntil(w.now + 6*time.Second)
-		}
-		w.require(c.state.Region == formatRegion(2), "the channel is in %s", c.state.Region)
-		isLocated := slices.ContainsFunc(c.state.ClosedGenerations, func(closed partlog.ClosedGeneration) bool { return closed.Timeline == first })
-		w.require(!isLocated, "the state locates the first timeline: if its parts are served, make this test assert that")
-	})
-	t.Skip("expected failure of LOSS-611: no origin can locate the listed parts of the first timeline")
-}

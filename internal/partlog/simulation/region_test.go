@@ -217,20 +217,44 @@ func TestManyChannelsLeaveALostRegionAtOnce(t *testing.T) {
 	})
 }
 
-func TestWriterServesNothingFromBeforeATimelineThatItLacks(t *testing.T) {
+func TestFirstTimelineIsServedAfterASecondRegionIsLost(t *testing.T) {
+	for _, lastRegionIndex := range []int{0, 2} {
+		t.Run(formatRegion(lastRegionIndex), func(t *testing.T) {
+			forEachRegionalWorld(t, 3, func(w *world) {
+				c := w.channels[0]
+				listed := c.selectListedRecords()
+				listed = listed[len(listed)-5:]
+				c.encoderHosts = w.listRegionHosts(1)
+				w.failRegion(regionFaults[0], 0, 4*time.Second)
+				w.runUntil(w.now + 7*time.Second)
+				c.encoderHosts = w.listRegionHosts(lastRegionIndex)
+				w.failRegion(regionFaults[0], 1, time.Minute)
+				w.runUntilTrue(5*time.Second, "the first timeline's records", func() bool {
+					return c.state.Region == formatRegion(lastRegionIndex) && c.areServed(listed)
+				})
+			})
+		})
+	}
+}
+
+// An archiver takes two timelines for neighbours only if PreviousEnd says so.
+func TestWriterProvesNoEndAcrossATimelineThatItLacks(t *testing.T) {
 	forEachRegionalWorld(t, 2, func(w *world) {
-		c, first := w.channels[0], w.channels[0].state.Timeline
+		c := w.channels[0]
 		for _, index := range []int{0, 1} { // The channel moves to region 1, and back.
 			c.encoderHosts = w.listRegionHosts(1 - index)
 			w.failRegion(regionFaults[0], index, 4*time.Second+time.Duration(index)*time.Minute)
 			w.runUntil(w.now + 8*time.Second)
 		}
 		w.require(c.state.Region == formatRegion(0), "the channel is in %s", c.state.Region)
-		for _, b := range w.findHost(c.state.WriterName()).process.writers {
-			for record := range b.served {
-				w.require(record.Timeline != first, "the window skips a timeline")
+		recordCount := 0
+		for record := range c.encoderBroadcast.served {
+			if record.Timeline == c.state.Timeline {
+				recordCount++
+				w.require(record.PreviousEnd.Timeline == 0, "record %v names the end of timeline %v", record.Position, record.PreviousEnd.Timeline)
 			}
 		}
+		w.require(recordCount > 10, "the third timeline has %d records", recordCount)
 	})
 }
 
