@@ -8,7 +8,6 @@
 
 **Fix.** If the lost timeline is its broadcast's first, the earlier ones belong to other recordings, and stay.
 
-**Not changed.** Earlier timelines are still removed when a later timeline of a broadcast is lost: see [the second loss](loss-611-second-region-loss-drops-listed-parts.md).
-By reading, the [record indexes](loss-603-unmarked-holes-in-recordings.md) now let an archiver see that hole too, but that was not tested.
+**Later.** [The second loss](loss-611-second-region-loss-drops-listed-parts.md) removed `abandonRegion` altogether.
 
 **Test.** `TestPreviousBroadcastIsServedAfterALostRegionReturns`, in the simulation.

@@ -9,7 +9,16 @@
 **Fix.** The writer keeps up to 32 such cues for up to 50 s, and tries them after each commit. Each still starts at its own frame. They leave four starts of the burst to the admin API.
 A cue that an encoder sends again after a takeover no longer counts towards the rate.
 
-**What remains.** A flood beyond those bounds is dropped and counted, and a waiting cue is lost if the writer changes. Leaving it unacknowledged would hold back the acknowledgement of all later frames,
-and fill the encoder's buffer for the sake of a cue.
+**Second fix.** A waiting cue was acknowledged, and held only in the writer's memory, so a takeover lost it: 8 of 24 in the test. The queue is now in the packager's state, which each record carries.
+Its age is the duration of those records, so it needs no clock, and a takeover does not extend it.
 
-**Test.** `TestEncodersCuesBeyondTheBurstWaitAndKeepTheirFrame`.
+| Rejected, on paper | Why |
+|---|---|
+| Leaving the cue unacknowledged | That holds back the acknowledgement of all later frames, and fills the encoder's buffer. |
+| A second acknowledgement, for cues only | Released encoders do not know it, and the cue would still be lost with its encoder. |
+
+**Cost.** While cues wait, each header grows by their text: up to 64 KiB, beside the 128 KiB that started cues may take. A writer of `e70ce452` ignores the field.
+
+**What remains.** A flood beyond those bounds is dropped and counted. A new timeline starts from etcd, which does not have the waiting cues, and their frames are on the lost one.
+
+**Tests.** `TestEncodersCuesBeyondTheBurstWaitAndKeepTheirFrame`, `TestEncodersWaitingCueOutlastsItsWriter`, and `marks_test.go` in the packager.
