@@ -78,7 +78,7 @@ func New(store objectstore.Store) *Archive {
 	return &Archive{store: store, pages: pages}
 }
 
-// ReadRecording returns the current state of a recording, with one request.
+// ReadRecording returns the current state of a recording, with one request unless its root is damaged.
 func (a *Archive) ReadRecording(ctx context.Context, id RecordingID) (*Recording, error) {
 	data, version, err := a.store.Get(ctx, id.getRootKey())
 	if err != nil {
@@ -86,6 +86,9 @@ func (a *Archive) ReadRecording(ctx context.Context, id RecordingID) (*Recording
 	}
 	recording := &Recording{ID: id, archive: a, version: version}
 	if err := decodeObject(data, recording.visitFields); errors.Is(err, ErrDamaged) {
+		if restored, copyErr := a.readRootCopy(ctx, id); restored != nil || copyErr != nil {
+			return restored, copyErr
+		}
 		return nil, &DamagedRecordingError{id, err}
 	} else if err != nil {
 		return nil, fmt.Errorf("recording %v: %w", id, err)

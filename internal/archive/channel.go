@@ -19,7 +19,7 @@ import (
 
 const (
 	channelPrefix = "v1/channels/"
-	// checksumPrefix starts a stored channel, unless an earlier release wrote it. The checksum covers the members that follow its own.
+	// checksumPrefix starts a stored channel or hour of replay usage, unless an earlier release wrote it. The checksum covers the members that follow its own.
 	checksumPrefix = `{"checksum":"`
 )
 
@@ -79,19 +79,20 @@ func prependChecksum(members []byte) []byte {
 	return fmt.Appendf(nil, `%s%08x",%s`, checksumPrefix, media.Checksum(members), members)
 }
 
-func encodeChannel(channel Channel) []byte {
-	data, _ := json.Marshal(channel) // No field can fail.
+// encodeJSON takes a struct that has at least one member, and no field that can fail.
+func encodeJSON(value any) []byte {
+	data, _ := json.Marshal(value)
 	return prependChecksum(data[1:])
 }
 
-func decodeChannel(data []byte) (channel Channel, err error) {
+func decodeJSON[T any](data []byte) (value T, err error) {
 	if _, members, _ := bytes.Cut(data, []byte(",")); bytes.HasPrefix(data, []byte(checksumPrefix)) && !bytes.Equal(data, prependChecksum(members)) {
-		return Channel{}, fmt.Errorf("%w: its checksum does not match", ErrDamaged)
+		return value, fmt.Errorf("%w: its checksum does not match", ErrDamaged)
 	}
-	if err := json.Unmarshal(data, &channel); err != nil {
-		return Channel{}, fmt.Errorf("%w: %w", ErrDamaged, err)
+	if err := json.Unmarshal(data, &value); err != nil {
+		return *new(T), fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	return channel, nil
+	return value, nil
 }
 
 // ReadChannel returns the channel as it was last stored.
@@ -106,7 +107,7 @@ func (a *Archive) readChannel(ctx context.Context, channelID uint64) (Channel, o
 	if err != nil {
 		return Channel{}, "", err
 	}
-	channel, err := decodeChannel(data)
+	channel, err := decodeJSON[Channel](data)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", getChannelKey(channelID), err)
 	}
@@ -121,7 +122,7 @@ func (a *Archive) UpdateChannel(ctx context.Context, channel Channel) (Channel, 
 		next := channel
 		switch {
 		case err == nil:
-			if next = channel.keepLaterSettings(stored); bytes.Equal(encodeChannel(next), encodeChannel(stored)) {
+			if next = channel.keepLaterSettings(stored); bytes.Equal(encodeJSON(next), encodeJSON(stored)) {
 				return channel.MergeStored(stored), nil
 			}
 		case errors.Is(err, ErrNotFound):
@@ -134,7 +135,7 @@ func (a *Archive) UpdateChannel(ctx context.Context, channel Channel) (Channel, 
 		if err := a.scheduleChannelReviews(ctx, channel.ID); err != nil {
 			return Channel{}, err
 		}
-		if _, err = a.store.CompareAndSwap(ctx, getChannelKey(channel.ID), version, encodeChannel(next)); !errors.Is(err, objectstore.ErrConflict) {
+		if _, err = a.store.CompareAndSwap(ctx, getChannelKey(channel.ID), version, encodeJSON(next)); !errors.Is(err, objectstore.ErrConflict) {
 			return channel.MergeStored(next), err
 		}
 	}
@@ -160,7 +161,7 @@ func (a *Archive) createChannel(ctx context.Context, channel Channel) error {
 	if _, _, err := a.store.Get(ctx, getChannelKey(channel.ID)); !errors.Is(err, ErrNotFound) {
 		return err
 	}
-	if _, err := a.store.CompareAndSwap(ctx, getChannelKey(channel.ID), "", encodeChannel(channel)); !errors.Is(err, objectstore.ErrConflict) {
+	if _, err := a.store.CompareAndSwap(ctx, getChannelKey(channel.ID), "", encodeJSON(channel)); !errors.Is(err, objectstore.ErrConflict) {
 		return err
 	}
 	return nil

@@ -1,12 +1,15 @@
 package archive_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/archive"
 	"vaselka/internal/archive/archivetest"
+	"vaselka/internal/cluster/metadata"
 )
 
 func TestWriterReplacesADamagedRootWithItsOwnCopy(t *testing.T) {
@@ -41,4 +44,73 @@ func TestWriterWithoutACopyContinuesADamagedRecordingAfterAMarkedGap(t *testing.
 	for _, segment := range segments[3:] {
 		requireMedia(t, destination, segment, "240p")
 	}
+}
+
+// writeReviewedRecording returns an ended recording whose retention has been applied once, and the bytes of its root.
+func writeReviewedRecording(t *testing.T, store archivetest.MemoryStore) (recording *archive.Recording, root []byte) {
+	log := buildLog(9)
+	log.AppendEnd()
+	recording = archivetest.Write(t, archive.New(store), testID, "shop", log.Records)
+	_, err := recording.ApplyRetention(t.Context(), metadata.RecordingSettings{}, recording.EndDate)
+	require.NoError(t, err)
+	root, _, err = store.Get(t.Context(), "v1/recordings/"+testID.String())
+	require.NoError(t, err)
+	return recording, root
+}
+
+func TestEndedRecordingOutlastsADamagedByteOfItsRootAndExpires(t *testing.T) {
+	store := archivetest.NewMemoryStore()
+	expected, root := writeReviewedRecording(t, store)
+	var actual *archive.Recording
+	for index := range root {
+		damaged := slices.Clone(root)
+		damaged[index]++
+		require.NoError(t, store.Put(t.Context(), "v1/recordings/"+testID.String(), damaged))
+		var err error
+		actual, err = archive.New(store).ReadRecording(t.Context(), testID)
+		require.NoError(t, err)
+		require.Equal(t, expected.Revision, actual.Revision)
+		require.False(t, actual.IsHeld || actual.IsUsageLost)
+	}
+	require.Len(t, listSegments(t, actual), 9)
+	_, err := actual.ApplyRetention(t.Context(), metadata.RecordingSettings{}, time.Now().AddDate(100, 0, 0))
+	require.NoError(t, err)
+	actual, err = archive.New(store).ReadRecording(t.Context(), testID)
+	require.NoError(t, err)
+	require.True(t, actual.IsExpired)
+	count, _ := store.MeasureObjects("v1/objects/")
+	require.Zero(t, count)
+}
+
+func TestRecordingIsHeldIfTheCopyOfItsRootMayBeOutdated(t *testing.T) {
+	for _, isErased := range []bool{false, true} {
+		store := archivetest.NewMemoryStore()
+		recording, _ := writeReviewedRecording(t, store)
+		_, err := recording.SetHold(t.Context(), true)
+		require.NoError(t, err)
+		if archivetest.DamageObject(t, store, "v1/recordings/"+testID.String()); isErased {
+			require.NoError(t, store.Put(t.Context(), "v1/recordings/"+testID.String()))
+		}
+		recording, err = archive.New(store).ReadRecording(t.Context(), testID)
+		require.NoError(t, err)
+		require.True(t, recording.IsHeld && recording.IsUsageLost)
+		_, err = recording.ApplyRetention(t.Context(), metadata.RecordingSettings{}, time.Now().AddDate(100, 0, 0))
+		require.NoError(t, err)
+		require.Len(t, listSegments(t, recording), 9)
+		for _, segment := range listSegments(t, recording) {
+			requireMedia(t, archive.New(store), segment, "240p")
+		}
+		recording, err = recording.SetHold(t.Context(), false)
+		require.NoError(t, err)
+		require.NoError(t, recording.Delete(t.Context()))
+	}
+}
+
+func TestDamagedRootDoesNotUndoADeletion(t *testing.T) {
+	store := archivetest.NewMemoryStore()
+	recording, _ := writeReviewedRecording(t, store)
+	require.NoError(t, recording.Delete(t.Context()))
+	archivetest.DamageObject(t, store, "v1/recordings/"+testID.String())
+	_, err := archive.New(store).ReadRecording(t.Context(), testID)
+	require.ErrorIs(t, err, archive.ErrDamaged)
 }

@@ -1,12 +1,14 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -20,8 +22,12 @@ const (
 	openUsageDuration = 4 * time.Hour
 )
 
-// replayMonth is the stored replay usage of one channel in one month, by the Unix time of each hour.
-type replayMonth map[int64]*ReplayHour
+// replayMonth is the stored replay usage of one channel in one month, by the Unix time of each hour. Each hour has its own checksum.
+type replayMonth struct {
+	hours map[int64]*ReplayHour
+	// damagedHours are stored as they were read, so the usage stays incomplete while the other hours keep counting.
+	damagedHours map[int64]json.RawMessage
+}
 
 // ReplayHour is the duration of the recorded media that edges have served of a channel between two dates of one hour.
 type ReplayHour struct {
@@ -45,26 +51,52 @@ func getReplayUsagePrefix(channelID uint64) string {
 }
 
 func (a *Archive) readReplayMonth(ctx context.Context, key string) (replayMonth, objectstore.Version, error) {
-	month := replayMonth{}
+	month := replayMonth{map[int64]*ReplayHour{}, map[int64]json.RawMessage{}}
 	data, version, err := a.store.Get(ctx, key)
 	if errors.Is(err, ErrNotFound) {
 		return month, "", nil
 	} else if err != nil {
-		return nil, "", err
+		return month, "", err
 	}
-	if json.Unmarshal(data, &month) != nil || month == nil || slices.Contains(slices.Collect(maps.Values(month)), nil) {
-		return nil, "", fmt.Errorf("%s: %w", key, ErrDamaged)
+	if !json.Valid(data) || data[0] != '{' {
+		return month, "", fmt.Errorf("%s: %w", key, ErrDamaged)
+	}
+	// Unmarshal would hide an hour whose key has become that of another.
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	for _, _ = decoder.Token(); decoder.More(); { // No error is possible in valid JSON.
+		name, _ := decoder.Token()
+		var encoded json.RawMessage
+		_ = decoder.Decode(&encoded)
+		seconds, err := strconv.ParseInt(fmt.Sprint(name), 10, 64)
+		if err != nil || month.hours[seconds] != nil || month.damagedHours[seconds] != nil {
+			return month, "", fmt.Errorf("%s has the invalid or repeated hour %q: %w", key, name, ErrDamaged)
+		}
+		if hour, err := decodeJSON[ReplayHour](encoded); err == nil && hour.StartDate.Truncate(time.Hour).Unix() == seconds {
+			month.hours[seconds] = &hour
+		} else {
+			month.damagedHours[seconds] = encoded
+		}
 	}
 	return month, version, nil
+}
+
+func (m replayMonth) encode() ([]byte, error) {
+	encoded := maps.Clone(m.damagedHours)
+	for seconds, hour := range m.hours {
+		encoded[seconds] = encodeJSON(hour)
+	}
+	return json.Marshal(encoded)
 }
 
 // addCounter reports whether it has changed the month.
 func (m replayMonth) addCounter(counter status.ReplayCounter) bool {
 	key := counter.StartDate.Truncate(time.Hour).Unix()
-	if m[key] == nil {
-		m[key] = &ReplayHour{StartDate: counter.StartDate, CountedSeconds: map[uint64]float64{}}
+	if m.damagedHours[key] != nil {
+		return false
+	} else if m.hours[key] == nil {
+		m.hours[key] = &ReplayHour{StartDate: counter.StartDate, CountedSeconds: map[uint64]float64{}}
 	}
-	hour := m[key]
+	hour := m.hours[key]
 	if hour.CountedSeconds == nil || counter.Seconds <= hour.CountedSeconds[counter.ID] {
 		return false
 	}
@@ -94,12 +126,12 @@ func (a *Archive) AddReplayUsage(ctx context.Context, channelID uint64, counters
 		}
 		// An edge's clock must agree that an hour is over, because a closed hour never opens again.
 		edgeDate := slices.MinFunc(counters, func(a, b status.ReplayCounter) int { return a.EndDate.Compare(b.EndDate) }).EndDate
-		for _, hour := range month {
+		for _, hour := range month.hours {
 			if min(now.Sub(hour.StartDate), edgeDate.Sub(hour.StartDate)) > openUsageDuration {
 				hour.CountedSeconds = nil
 			}
 		}
-		data, err := json.Marshal(month)
+		data, err := month.encode()
 		if err == nil && isChanged {
 			_, err = a.store.CompareAndSwap(ctx, key, version, data)
 		}
@@ -117,7 +149,7 @@ func (a *Archive) HasReplayCounter(ctx context.Context, counter status.ReplayCou
 }
 
 // ListReplayUsage returns, in any order, the hours of the months that overlap [startDate, endDate), where a zero date is no limit.
-// With ErrDamaged, it returns those of the other months.
+// With ErrDamaged, it returns those that are intact.
 func (a *Archive) ListReplayUsage(ctx context.Context, channelID uint64, startDate, endDate time.Time) (hours []*ReplayHour, damageErr error) {
 	prefix := getReplayUsagePrefix(channelID)
 	for entry, err := range a.store.List(ctx, prefix, "") {
@@ -132,12 +164,13 @@ func (a *Archive) ListReplayUsage(ctx context.Context, channelID uint64, startDa
 		month, _, err := a.readReplayMonth(ctx, entry.Key)
 		if errors.Is(err, ErrDamaged) {
 			damageErr = err
+			continue
 		} else if err != nil {
 			return nil, err
+		} else if len(month.damagedHours) > 0 {
+			damageErr = fmt.Errorf("%s has %d damaged hours: %w", entry.Key, len(month.damagedHours), ErrDamaged)
 		}
-		for _, hour := range month {
-			hours = append(hours, hour)
-		}
+		hours = slices.AppendSeq(hours, maps.Values(month.hours))
 	}
 	return hours, damageErr
 }

@@ -53,7 +53,7 @@ func (r *Recording) Delete(ctx context.Context) error {
 		}
 		next.expire()
 		next.IsDeleted, next.cuePages, next.revisionPages, next.root.cues = true, nil, nil, nil
-		return nil
+		return r.archive.store.Delete(ctx, r.ID.getRootCopyKey()) // Damage to the root must not undo the deletion.
 	}); err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (r *Recording) ApplyRetention(ctx context.Context, settings metadata.Record
 		if isFinished && r.IsExpired {
 			return time.Time{}, r.deleteAllMedia(ctx)
 		} else if isFinished {
-			return r.calculateDueDate(settings.GetRetention(), thinningAge, now), nil
+			return r.calculateDueDate(settings.GetRetention(), thinningAge, now), r.storeRootCopy(ctx)
 		}
 	}
 	return now.Add(time.Second), nil

@@ -55,9 +55,9 @@ func TestThinningKeepsOneRungAndExpiryKeepsTheHistory(t *testing.T) {
 		require.Zero(t, segment.FindExtent("480p").Size)
 		mediaObjects[segment.FindExtent("240p").Object] = true
 	}
-	const pageCount = segmentCount/256 + 1
+	const pageCount, rootCopyCount = segmentCount/256 + 1, 1
 	objectCount, _ := store.MeasureObjects("v1/objects/")
-	require.Equal(t, len(mediaObjects)+pageCount, objectCount, "every replaced object must be deleted")
+	require.Equal(t, len(mediaObjects)+pageCount+rootCopyCount, objectCount, "every replaced object must be deleted")
 
 	recording, dueDate = applyRetention(t, store, settings, dueDate)
 	require.Zero(t, dueDate)

@@ -273,7 +273,7 @@ func TestTwoDueReviewsThinARecordingOnce(t *testing.T) {
 			require.NoError(t, err)
 			objectCount++
 		}
-		require.Equal(t, 1, objectCount)
+		require.Equal(t, 2, objectCount, "the thinned media and the root's copy")
 	})
 }
 

@@ -92,7 +92,7 @@ func TestFullDirectoryIsThinned(t *testing.T) {
 	require.NoError(t, err)
 	objects, err := os.ReadDir(filepath.Join(directory, "v1/objects", id.String()))
 	require.NoError(t, err)
-	require.Len(t, objects, 1)
+	require.Len(t, objects, 2, "the thinned media and the root's copy")
 }
 
 func TestWriterSyncsTheRootThatItReads(t *testing.T) {
