@@ -69,6 +69,28 @@ Alternating runs of 3,000 TLS viewers on a shared machine give deal reach, kbit/
 `779215f2` holds a request for 300 ms unless the worker is nearly full. At 25% stolen, its delivery p99 was 353 ms instead of 889, with equal deal reach. Under long stalls it had 133 late answers instead of 1, and it does not survive
 the stall of 480 ms that the hold is tested for. On 18 real machines the two were within noise. It would suit an operator who values delay above P3.
 
+## A pause only for a full worker
+
+[At full size](where-the-time-goes.md), machines that lost a third of their CPU time had a delivery p99 of 900 ms with only a few hundred viewers. That was the pause after `busy`, which gains nothing while a worker has spare time.
+Below 80% of utilization, a starved worker now answers `not-ready`, after which a player asks again at once. The hold is unchanged, so this has none of the losing design's late answers.
+
+Three edges on two cores were stopped by signals, in slices of exponential length, for 36 s. All cases but the first lose a zone. Each pair of builds ran three times, alternately. Nine of the 30 runs were invalid, most of them in the first pair.
+
+| Viewers; stopped share; mean slice | Pause | Deal reach | Worst second | kbit/s | Delivery p50 | p99 | Late answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 1,000; 35%; 30 ms | Always | 94.0-94.1 | 93.2-93.4 | 1,803-1,826 | 281-310 | 865-896 | 0 |
+| | If full | 94.1-94.3 | 92.8-93.0 | 1,887-2,057 | **28-34** | **238-302** | 0 |
+| 3,000; 25%; 30 ms | Always | 93.6-93.7 | 92.8-93.2 | 744-971 | 266-306 | 903-977 | 0 |
+| | If full | 93.8-93.9 | 93.2-93.5 | **585-694** | **36-43** | 781-813 | 0 |
+| 2,400; 50%; 45 ms | Always | 94.0 | 93.3-93.6 | 292-356 | 292-325 | 981-1,067 | 0-20 |
+| | If full | 94.1 | 93.1-93.4 | 314-344 | 82-106 | 896-914 | 0-2 |
+| 3,400; 57%; 20 ms | Always | 88.6-93.7 | 81.5-85.6 | 249-276 | 306-341 | 1,027-1,383 | 0-27 |
+| | If full | 91.0-93.6 | 78.6-86.3 | 266-279 | 238-273 | 1,064-1,290 | 2-14 |
+| 7,000 in cleartext; 45%; 10 ms | Always | 90.6-94.6 | 83.2-94.3 | 267-304 | 133-242 | 933-1,572 | 0-798 |
+| | If full | 91.0-94.3 | 79.2-93.1 | 286-309 | 120-192 | 1,165-1,466 | 78-1,968 |
+
+It costs a half-full starved edge a quarter of its bitrate, because its viewers no longer take five parts in one write. In the last case, the worst second was 0.7 to 4 points lower in each pair. No other threshold was tried.
+
 ## Wrong guesses
 
 - **The timer slack** made no consistent difference. **The handshake threads** were not starved by their priority: they took too much.

@@ -66,3 +66,8 @@ At peak, the load generators used 3.1 cores of a machine, the origin 0.28, and t
 - Of an origin's 1,100 messages a second, 400 were probes for barriers, and 480 acknowledgements. Only 80 carried records.
 
 The run found [one wrong answer](bugs/media-605-router-restarts-an-unnamed-stream.md). P2 and P4 held. P1 has no verdict: the histories of 21 origins were not collected, and the checker missed the second copy of 199 of 2,773 parts.
+
+## Many channels on small machines
+
+**Question.** What saturates when each machine with 3 cores has 80 channels, as in the collapse with 20,000, and do the most watched channels survive it? Sixty machines keep the network's cost per packet and the
+spread between hosts, at a quarter of the price.

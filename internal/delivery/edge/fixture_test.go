@@ -98,6 +98,7 @@ func (s *fakeStream) body() string {
 
 // fixture is one shard in virtual time. Its channel starts with parts 100.0 to 107.1, just confirmed.
 type fixture struct {
+	usage httpserver.Usage
 	*testing.T
 	edge    *Edge
 	shard   *shard
@@ -128,7 +129,7 @@ func (f *fixture) Post(task func()) bool {
 	return true
 }
 
-func (f *fixture) Usage() httpserver.Usage { return httpserver.Usage{} }
+func (f *fixture) Usage() httpserver.Usage { return f.usage }
 
 func (f *fixture) SetBudget(budget time.Duration) { f.budget = budget }
 

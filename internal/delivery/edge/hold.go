@@ -35,8 +35,8 @@ const (
 	starvedMessage = "this edge lacks the CPU time to hold the request"
 )
 
-// busyResponse makes a player pause. It then takes five parts in one write, which more than doubles the viewers that fit.
-// starvedResponse also makes it try another edge.
+// busyResponse makes a player pause. It then takes five parts in one write, which more than doubles the viewers that fit,
+// but delays them by up to a second. starvedResponse also makes it try another edge.
 var (
 	busyResponse    = frontend.NewRetryLater(frontend.ReasonBusy, starvedMessage)
 	starvedResponse = frontend.NewRetryLater(frontend.ReasonOverloaded, starvedMessage)
@@ -88,7 +88,10 @@ func (s *shard) selectStarvedResponse() *httpserver.Response {
 	if s.starvedRefusalCount++; s.starvedRefusalCount%starvedRefusalsPerMove == 0 {
 		return starvedResponse
 	}
-	return busyResponse
+	if s.admission.IsAboveTarget() {
+		return busyResponse
+	}
+	return notReadyResponse
 }
 
 func (s *shard) updateHold(now time.Time) {

@@ -19,6 +19,9 @@ func (f *fixture) stall(duration time.Duration) {
 	f.advance(httpserver.TickInterval)
 }
 
+// saturate lets the mean utilization of a worker that reports no spare time settle.
+func (f *fixture) saturate() { f.advanceConfirmed(3 * time.Second) }
+
 func (f *fixture) stallRepeatedly() {
 	for range 8 {
 		f.advance(5 * httpserver.TickInterval)
@@ -30,6 +33,7 @@ func TestStarvedWorkerAnswersInTimeDespiteLongStall(t *testing.T) {
 	const longStall = 480 * time.Millisecond
 	for offset := time.Duration(0); offset < eventloop.DefaultBudget; offset += httpserver.TickInterval {
 		runFixture(t, Config{}, func(f *fixture) {
+			f.saturate()
 			f.stallRepeatedly()
 			arrival, stream := time.Now(), f.get(nextPartPath)
 			for !stream.isEnded {
@@ -47,7 +51,7 @@ func TestStarvedWorkerAnswersInTimeDespiteLongStall(t *testing.T) {
 
 func TestStarvationShortensHoldOfEarlierBlockingRequests(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
-		f.advance(httpserver.TickInterval)
+		f.saturate()
 		f.stall(60 * time.Millisecond)
 		f.stall(60 * time.Millisecond)
 		blocking, part := f.get(nextPartPath), f.get(mediaPath+"107.2.m4s")
@@ -92,6 +96,7 @@ func TestIsolatedPauseAndLateTicksAreNotStarvation(t *testing.T) {
 
 func TestStarvedWorkerAsksFewPlayersToLeave(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
+		f.saturate()
 		f.stallRepeatedly()
 		var streams []*fakeStream
 		for range 2 * starvedRefusalsPerMove {
@@ -105,5 +110,19 @@ func TestStarvedWorkerAsksFewPlayersToLeave(t *testing.T) {
 			}
 			f.requireResponse(stream, expected)
 		}
+	})
+}
+
+func TestStarvedWorkerWithSpareTimeAsksForNoPause(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		for range 60 {
+			f.usage.IsSpareDurationKnown, f.usage.SpareDuration = true, f.usage.SpareDuration+50*time.Millisecond
+			f.advance(5 * httpserver.TickInterval)
+			f.stall(60 * time.Millisecond)
+		}
+		require.Equal(t, minBlockingHold, f.shard.stalls.blockingHold())
+		stream := f.get(nextPartPath)
+		f.advanceConfirmed(minBlockingHold + httpserver.TickInterval)
+		f.requireResponse(stream, notReadyResponse)
 	})
 }

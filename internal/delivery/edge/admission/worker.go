@@ -118,6 +118,9 @@ func (w *Worker) FairBitrate() float64 {
 	return min(w.load.Load().processor.fairBitrate, w.controller.Status().linkFairBitrate)
 }
 
+// IsAboveTarget reports that the ceilings do not keep the worker's utilization within the processor's target.
+func (w *Worker) IsAboveTarget() bool { return w.utilization+w.setupShare > processorThresholds.target }
+
 // Update must be called every UpdateInterval.
 func (w *Worker) Update(now time.Duration, usage Usage) {
 	status, fairBitrate, load := w.controller.Status(), w.FairBitrate(), new(workerLoad)
