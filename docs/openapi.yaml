@@ -840,6 +840,7 @@ components:
         protocol_version: { type: integer, description: Nodes with different values refuse each other }
         shield: { type: boolean, description: The edge serves only CDNs }
         cdn_names: { type: string, description: "The CDNs of a router, separated by spaces" }
+        store_use_time: { type: string, description: "When the file:// store that the node saw at its start got its identity or its newest broadcast, in Unix nanoseconds" }
         draining: { type: boolean }
         state: { type: string, enum: [up, draining, unreachable, down] }
         reporting: { type: boolean, description: False if this control node receives no status from the node }

@@ -17,7 +17,11 @@ import (
 // maxConcurrentReadCount bounds the roots that a listing reads at once.
 const maxConcurrentReadCount = 16
 
-func getHistoryPrefix(channelID uint64) string { return fmt.Sprintf("v1/history/%016x/", channelID) }
+const historyPrefix = "v1/history/"
+
+func getHistoryPrefix(channelID uint64) string {
+	return fmt.Sprintf("%s%016x/", historyPrefix, channelID)
+}
 
 // formatHistoryKey returns the key of an empty object. Such keys sort from the latest date to the earliest.
 func formatHistoryKey(id RecordingID, date time.Time) string {

@@ -36,6 +36,12 @@ func (n *Node) openArchive() error {
 	if err != nil {
 		return fmt.Errorf("--archive-url: %w", err)
 	}
+	const measurementTimeout = time.Second
+	ctx, cancel := context.WithTimeout(context.Background(), measurementTimeout)
+	defer cancel()
+	if useTime, _ := store.MeasureUseTime(ctx); !useTime.IsZero() { // A lower bound refuses no directory wrongly.
+		n.self.StoreUseTime = useTime.UnixNano()
+	}
 	if n.archive = archive.New(store); registry != nil {
 		n.addIdentityTask(store.EstablishIdentity)
 	}

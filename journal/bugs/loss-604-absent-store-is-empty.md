@@ -36,6 +36,19 @@ It also recorded nothing in a new store while the control nodes had the previous
 An independent test of that fix then found two bugs. In the upgrade, a node that started before its mount made the mount point the store: 6 shows lost 18 to 21 segments each, and the real store was refused.
 "No entry" had been taken for "no store". And an edge that first saw a damaged identity expected it until its restart, because the identity had no checksum.
 
+A third test found that a mount point into which the previous release had once written still became the store, because any one channel counted as proof. A show was lost in 2 of 2 runs.
+No content tells the two apart, so nodes now compare them. Each publishes in its registration when its directory got its newest broadcast, or its identity, by the file system's clock.
+A directory that is older than one which a running node has seen gets no identity. Routers and edges are upgraded first, so archivers have their reports. A writer no longer
+uses a directory before that decision, which also keeps it out of a used mount point at any later start without etcd. The archiver's systemd unit now starts after `remote-fs.target`.
+
+| Option | Why not |
+|---|---|
+| Require the newest broadcast of etcd's log states | Control nodes of the previous release refuse that table to archivers, and a state is reclaimed after a minute. |
+| Always require the operator's empty file | Every upgrade with a `file://` store would stop recording. |
+| Compare the times of the roots | An archiver of the previous release can still review a recording in the mount point. |
+
+If every upgraded node has started before its mount, none has seen the store, and the mount point is still taken. An edge in that state answers 404 for recordings until the mount.
+
 ## Cost
 
 An absence, a complete listing, a creation and a deletion take one more read. A lost store's replacement at the same URL needs its identity from the operator.

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"vaselka/internal/media"
 )
@@ -23,12 +24,16 @@ type Registry interface {
 	CheckCreation(ctx context.Context) error
 	// CheckNoLegacyStore returns an error while a store from before identities may exist, and is not registered.
 	CheckNoLegacyStore(ctx context.Context) error
+	// FindNewestUse returns the latest result of MeasureUseTime that a running node has published, or zero.
+	FindNewestUse(ctx context.Context) (nodeName string, useTime time.Time, err error)
 }
 
 // SharedConfig describes a SharedStore.
 type SharedConfig struct {
 	// IdentityKey is the object that has the identity. A store from before identities has objects below LegacyPrefix instead.
 	IdentityKey, LegacyPrefix string
+	// HistoryPrefix has directories that change only when a broadcast is added.
+	HistoryPrefix string
 	// Registry is nil on a node that only reads.
 	Registry Registry
 }
@@ -39,8 +44,8 @@ type SharedConfig struct {
 type SharedStore struct {
 	SharedConfig
 	store Store
-	// verifiesAll is set for a directory, which accepts any write whatever is mounted, and where a verification is cheap.
-	verifiesAll      bool
+	// directory is nil for a bucket. A directory accepts any write whatever is mounted, so every call verifies it, which is cheap.
+	directory        *directoryStore
 	expectedIdentity atomic.Pointer[string]
 	// legacyKey is an object below LegacyPrefix, whose presence stands for the identity until there is one.
 	legacyKey atomic.Pointer[string]
@@ -56,7 +61,7 @@ func OpenShared(rawURL string, config SharedConfig) (*SharedStore, error) {
 	if isDirectory {
 		store = newInterruptibleStore(directory)
 	}
-	return &SharedStore{SharedConfig: config, store: store, verifiesAll: isDirectory}, nil
+	return &SharedStore{SharedConfig: config, store: store, directory: directory}, nil
 }
 
 // GenerateIdentity returns a random identity that ends with its checksum.
@@ -82,8 +87,10 @@ func (s *SharedStore) readIdentity(ctx context.Context) (string, Version, error)
 
 func (s *SharedStore) hasLegacyObjects(ctx context.Context) bool {
 	if key := s.legacyKey.Load(); key != nil {
-		_, _, err := s.store.Get(ctx, *key)
-		return err == nil
+		// The key of a writer's directory may be that of a mount point, which the store has covered since.
+		if _, _, err := s.store.Get(ctx, *key); err == nil || s.Registry == nil || s.directory == nil {
+			return err == nil
+		}
 	}
 	for entry, err := range s.store.List(ctx, s.LegacyPrefix, "") {
 		if err == nil && !strings.HasPrefix(entry.Key, s.LegacyPrefix+TemporaryPrefix) {
@@ -137,11 +144,14 @@ func (s *SharedStore) readOrCreateIdentity(ctx context.Context) (string, error) 
 // directory is not a mount point.
 func (s *SharedStore) checkCreation(ctx context.Context, hasEmptyIdentity bool) error {
 	if s.hasLegacyObjects(ctx) {
-		return nil
+		if s.directory == nil || hasEmptyIdentity {
+			return nil
+		}
+		return s.checkNewestDirectory(ctx)
 	} else if key := s.legacyKey.Load(); key != nil {
 		return fmt.Errorf("the store is absent: it no longer has %s", *key)
 	}
-	if err := s.Registry.CheckCreation(ctx); err != nil || !s.verifiesAll || hasEmptyIdentity {
+	if err := s.Registry.CheckCreation(ctx); err != nil || s.directory == nil || hasEmptyIdentity {
 		return err
 	}
 	if err := s.Registry.CheckNoLegacyStore(ctx); err != nil {
@@ -164,7 +174,7 @@ func (s *SharedStore) verifyIdentity(ctx context.Context) error {
 		return nil
 	case expected != nil:
 		return fmt.Errorf("the store is absent or another one: %s has %.40q, expected %q; write that into it only to repair the object or to replace a lost store", s.IdentityKey, actual, *expected)
-	case s.hasLegacyObjects(ctx):
+	case (s.Registry == nil || s.directory == nil) && s.hasLegacyObjects(ctx): // A writer's directory may be a used mount point.
 		return nil
 	case s.Registry != nil:
 		if err = s.EstablishIdentity(ctx); s.expectedIdentity.Load() != nil {
@@ -176,7 +186,7 @@ func (s *SharedStore) verifyIdentity(ctx context.Context) error {
 
 // verifyResult returns err, unless that or a success may be due to another store.
 func (s *SharedStore) verifyResult(ctx context.Context, err error) error {
-	if errors.Is(err, ErrNotFound) || s.verifiesAll && (err == nil || errors.Is(err, ErrConflict)) {
+	if errors.Is(err, ErrNotFound) || s.directory != nil && (err == nil || errors.Is(err, ErrConflict)) {
 		if identityErr := s.verifyIdentity(ctx); identityErr != nil {
 			return identityErr
 		}
@@ -207,7 +217,7 @@ func (s *SharedStore) OpenRange(ctx context.Context, key string, offset, size in
 
 // runWrite verifies the identity first, so that a mount point stays empty, and afterwards, because the store may have left meanwhile.
 func (s *SharedStore) runWrite(ctx context.Context, isVerifiedFirst bool, write func() error) error {
-	if s.verifiesAll || isVerifiedFirst {
+	if s.directory != nil || isVerifiedFirst {
 		if err := s.verifyIdentity(ctx); err != nil {
 			return err
 		}

@@ -22,6 +22,11 @@ type testRegistry struct {
 	identity    string
 	creationErr error
 	legacyErr   error
+	useTime     time.Time
+}
+
+func (r *testRegistry) FindNewestUse(context.Context) (string, time.Time, error) {
+	return "edge-1", r.useTime, nil
 }
 
 func (r *testRegistry) ReadIdentity(context.Context) (string, error) { return r.identity, nil }
@@ -36,7 +41,7 @@ func (r *testRegistry) RegisterIdentity(_ context.Context, identity string) (str
 }
 
 func openShared(t *testing.T, directory string, registry objectstore.Registry) *objectstore.SharedStore {
-	store, err := objectstore.OpenShared(objectstore.FormatDirectoryURL(directory), objectstore.SharedConfig{IdentityKey: "identity", LegacyPrefix: "old/", Registry: registry})
+	store, err := objectstore.OpenShared(objectstore.FormatDirectoryURL(directory), objectstore.SharedConfig{IdentityKey: "identity", LegacyPrefix: "old/", HistoryPrefix: "history/", Registry: registry})
 	require.NoError(t, err)
 	return store
 }
@@ -212,4 +217,42 @@ func TestUnreadableFileIsEmptyAndCanBeReplaced(t *testing.T) {
 	require.ErrorIs(t, err, objectstore.ErrConflict)
 	_, err = store.CompareAndSwap(t.Context(), "root", version, []byte("x"))
 	require.NoError(t, err)
+}
+
+// createLegacyDirectory returns a directory in which an earlier release has recorded one broadcast of channelName at useTime.
+func createLegacyDirectory(t *testing.T, channelName string, useTime time.Time) string {
+	directory := filepath.Join(t.TempDir(), "store")
+	historyPath := directory + "/history/" + channelName
+	require.NoError(t, errors.Join(os.MkdirAll(historyPath, 0o700), os.Chtimes(historyPath, useTime, useTime),
+		os.Mkdir(directory+"/old", 0o700), os.WriteFile(directory+"/old/"+channelName, nil, 0o600)))
+	return directory
+}
+
+func TestUsedMountPointDoesNotReplaceAStoreThatAnotherNodeHasSeen(t *testing.T) {
+	useTime := time.Unix(1_700_000_000, 0)
+	mountPoint, volume := createLegacyDirectory(t, "first", useTime.Add(-time.Second)), createLegacyDirectory(t, "second", useTime)
+	seenTime, err := openShared(t, volume, nil).MeasureUseTime(t.Context())
+	require.NoError(t, err)
+	require.True(t, seenTime.Equal(useTime))
+	registry := &testRegistry{useTime: seenTime}
+	store := openShared(t, mountPoint, registry)
+	require.ErrorContains(t, store.EstablishIdentity(t.Context()), `node "edge-1"`)
+	requireUnavailable(t, store)
+	require.NoFileExists(t, mountPoint+"/identity")
+	require.Empty(t, registry.identity)
+
+	require.NoError(t, errors.Join(os.Rename(mountPoint, mountPoint+"-covered"), os.Rename(volume, mountPoint)))
+	require.NoError(t, store.Put(t.Context(), "a/1"))
+	require.NotEmpty(t, registry.identity)
+	// A writer that starts later has not read the registry yet.
+	requireUnavailable(t, openShared(t, mountPoint+"-covered", registry))
+
+	require.NoError(t, os.WriteFile(mountPoint+"-covered/identity", nil, 0o600))
+	require.NoError(t, openShared(t, mountPoint+"-covered", &testRegistry{useTime: seenTime}).Put(t.Context(), "a/1"), "the operator decides")
+}
+
+func TestKnownIssueUsedMountPointBecomesTheStoreIfNoNodeHasSeenAnother(t *testing.T) {
+	mountPoint := createLegacyDirectory(t, "first", time.Unix(1_700_000_000, 0))
+	require.NoError(t, openShared(t, mountPoint, new(testRegistry)).EstablishIdentity(t.Context()), "if it is refused, make this test assert that")
+	t.Skip("expected failure of LOSS-604: a mount point with recordings of an earlier release gets the identity")
 }

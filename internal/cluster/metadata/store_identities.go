@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"vaselka/internal/cluster/topology"
 )
 
 // noLegacyStoreKey is the entry of a cluster that has never recorded in a store without an identity. No URL has this hash.
@@ -95,4 +98,15 @@ func (r StoreRegistry) CheckNoLegacyStore(ctx context.Context) error {
 		return errors.Join(err, errLegacyStore)
 	}
 	return nil
+}
+
+// FindNewestUse returns the registered node with the latest StoreUseTime. useTime is zero if none has one.
+func (r StoreRegistry) FindNewestUse(ctx context.Context) (nodeName string, useTime time.Time, err error) {
+	entries, err := NewTable[topology.Node](r.table.client, otherTableName).List(ctx)
+	for _, entry := range entries {
+		if seenTime := time.Unix(0, entry.Value.StoreUseTime); entry.Value.StoreUseTime != 0 && seenTime.After(useTime) {
+			nodeName, useTime = entry.Key, seenTime
+		}
+	}
+	return nodeName, useTime, err
 }

@@ -58,6 +58,8 @@ type Node struct {
 	IsShield bool `json:"shield,omitempty"`
 	// CDNNames has those of a router's CDNs, separated by spaces.
 	CDNNames string `json:"cdn_names,omitempty"`
+	// StoreUseTime is when the file:// store that the node saw at its start got its identity or its newest broadcast, in Unix nanoseconds, or 0.
+	StoreUseTime int64 `json:"store_use_time,string,omitempty"`
 	// IsDraining reports that the node is handing over its work and must receive no more.
 	IsDraining bool `json:"draining,omitempty"`
 }
