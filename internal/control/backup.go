@@ -45,6 +45,7 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	}
 	backup := admin.Backup{Version: backupVersion, Channels: make(map[string]metadata.Channel, len(entries))}
 	for _, entry := range entries {
+		entry.Value.Origin = nil
 		backup.Channels[entry.Key] = entry.Value
 	}
 	backup.HistoryID, backup.RevokedTokenHashes = a.Channels.GetHistoryID(), map[string][]string{}

@@ -230,3 +230,52 @@ func TestChannelOfAnOlderBackupLiftsNoRestrictionOfANewerOne(t *testing.T) {
 		assert.True(t, channel.AcceptsStreamKey(keys[1].StreamKey))
 	})
 }
+
+func TestRestoreRevivesNoKeyThatWasRevokedSinceARecovery(t *testing.T) {
+	t.Parallel()
+	// Backup 0 precedes the channel, and each later one has the same key.
+	for name, test := range map[string]struct {
+		recoveryIndexes []int
+		restoreIndex    int
+	}{
+		"the same backup after an older one": {[]int{0, 1}, 1},
+		"a newer backup":                     {[]int{0, 1}, 2},
+		"an older backup":                    {[]int{2}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunTest(t, func(t *testing.T) {
+				original, recovered, ctx := newFixture(t), newFixture(t), t.Context()
+				var revokedKey admin.IssuedKey
+				var backups []admin.Backup
+				for _, channelName := range []string{"other", "shop", "third"} {
+					time.Sleep(2100 * time.Millisecond)
+					key, err := original.client.ProvisionChannel(ctx, channelName, "")
+					require.NoError(t, err)
+					if channelName == "shop" {
+						revokedKey = key
+					}
+					backup, err := original.client.Backup(ctx)
+					require.NoError(t, err)
+					backups = append(backups, backup)
+				}
+				for _, index := range test.recoveryIndexes {
+					_, err := recovered.client.RestoreBackup(ctx, backups[index])
+					require.NoError(t, err)
+				}
+				currentKey, err := recovered.client.ProvisionChannel(ctx, "shop", "")
+				require.NoError(t, err)
+				for _, index := range []int{test.restoreIndex, 2} {
+					require.NoError(t, recovered.client.DeleteChannel(ctx, "shop"))
+					_, err = recovered.client.RestoreBackup(ctx, backups[index])
+					require.NoError(t, err)
+					channel := recovered.readChannel(t, "shop")
+					assert.False(t, channel.AcceptsStreamKey(revokedKey.StreamKey))
+					assert.True(t, channel.AcceptsStreamKey(currentKey.StreamKey))
+				}
+				backup, err := recovered.client.Backup(ctx)
+				require.NoError(t, err)
+				assert.Nil(t, backup.Channels["shop"].Origin)
+			})
+		})
+	}
+}

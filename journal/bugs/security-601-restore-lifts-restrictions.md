@@ -15,7 +15,13 @@ A restored channel with revoked viewers gets a `RevocationID`, without which edg
 A restore skips a channel whose ID is in use, under the same tombstone as `--archived-id`, so concurrent requests cannot both take an ID.
 
 **The fix's own bug.** A second test recovered from an older backup, deleted the channel and restored a newer one. The last state then derived from the older backup, and lifted the newer one's restrictions.
-etcd now keeps the time of the oldest backup that it has restored. For a newer one, the channel gets the restrictions of both, and no key that either has revoked (`TestChannelOfAnOlderBackupLiftsNoRestrictionOfANewerOne`).
+For a newer backup, the channel now gets the restrictions of both (`TestChannelOfAnOlderBackupLiftsNoRestrictionOfANewerOne`).
+
+That fix kept one time for the cluster, that of the oldest restored backup, and took every key that was created after it for one that the deleted channel had never had. A third test
+restored two backups, replaced a key, deleted the channel and restored the newer backup again: the revoked key published, and its successor did not, in 2 of 2 runs.
+Each restored channel now has its own backup's time and key hashes, and its deletion notes whether it has been written since. If so, it returns with its last keys and settings,
+less the keys that the newer backup has revoked and with that backup's suspension and privacy. It gains no key, because it may have had and revoked it.
+No key's time is compared any more (`TestRestoreRevivesNoKeyThatWasRevokedSinceARecovery`).
 
 **Rejected.** Keeping every state for ever: with a channel per show, 20,000 a day of about 500 bytes would fill etcd's quota within a year (calculated).
 

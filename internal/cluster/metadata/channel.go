@@ -42,6 +42,8 @@ type Channel struct {
 	RetentionRevisions RetentionRevisions `json:"retention_revisions,omitzero"`
 	// BroadcastLabels has the labels of recent broadcasts that Settings no longer has.
 	BroadcastLabels BroadcastLabels `json:"broadcast_labels,omitempty"`
+	// Origin is nil unless a restore has created the channel from a backup of another history.
+	Origin *BackupOrigin `json:"origin,omitempty"`
 }
 
 // StreamKey is the stored form of a secret that authorizes an encoder.
@@ -204,6 +206,9 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 		entry, err := c.decodeEntry(response.Kvs[0])
 		if err != nil {
 			return true, err
+		}
+		if origin := entry.Value.Origin; origin != nil && entry.Revision != createRevision {
+			origin.IsChanged = true
 		}
 		lastState, err := c.deleted.BuildPut(formatChannelID(entry.Value.ID), DeletedChannel{entry.Value, c.GetDeletionTime().UTC()})
 		if err != nil {

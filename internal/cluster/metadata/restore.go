@@ -52,14 +52,7 @@ func (c *Channels) Restore(ctx context.Context, backup ChannelBackup) (outcome R
 		missing, outcome.ExistingNames, outcome.RenamedNames = state.selectMissing(backup)
 		outcome.ExistingNames = slices.DeleteFunc(outcome.ExistingNames, func(name string) bool { return createdNames[name] })
 		missing = slices.DeleteFunc(missing, func(item *restoredChannel) bool { return createdNames[item.name] })
-		var others []Clause
-		if !backup.IsOfThisHistory && (!state.oldestBackup.Exists() || backup.CreatedAt.Before(state.oldestBackup.Value)) {
-			write, err := c.selectRestores().BuildPut(oldestBackupKey, backup.CreatedAt)
-			if others = append(others, write); err != nil {
-				return RestoreOutcome{}, err
-			}
-		}
-		if err := c.createBatches(ctx, missing, state, others); err != nil {
+		if err := c.createBatches(ctx, missing, state); err != nil {
 			return RestoreOutcome{}, err
 		}
 		for _, item := range missing {
@@ -75,23 +68,39 @@ func (c *Channels) Restore(ctx context.Context, backup ChannelBackup) (outcome R
 	}
 }
 
-const oldestBackupKey = "oldest-backup"
-
-// selectRestores returns the table that has the time of the oldest backup of another history from which channels were created.
-func (c *Channels) selectRestores() *Table[time.Time] {
-	return NewTable[time.Time](c.client, "restores")
+// BackupOrigin describes the backup of another history from which a channel derives. Backups omit it.
+type BackupOrigin struct {
+	CreatedAt time.Time `json:"created_at"`
+	// KeyHashes are those of the stream keys that the channel has got from it.
+	KeyHashes []string `json:"key_hashes,omitempty"`
+	// IsChanged reports that the channel has been written since its restore. Only a deletion sets it.
+	IsChanged bool `json:"changed,omitempty"`
 }
 
-// mergeRestrictions returns a channel of a backup that is newer than the one of originTime, from which deleted may derive. Either
-// can have restrictions that the other lacks.
-func mergeRestrictions(channel, deleted Channel, originTime time.Time) Channel {
-	channel.Settings.IsSuspended = channel.Settings.IsSuspended || deleted.Settings.IsSuspended
-	channel.Settings.IsPublic = channel.Settings.IsPublic && deleted.Settings.IsPublic
-	channel.EnforcesTokens = channel.EnforcesTokens || deleted.EnforcesTokens
-	channel.StreamKeys = slices.DeleteFunc(slices.Clone(channel.StreamKeys), func(key StreamKey) bool {
-		return key.CreatedAt.Before(originTime) && !slices.ContainsFunc(deleted.StreamKeys, func(other StreamKey) bool { return other.SHA256 == key.SHA256 })
-	})
-	return channel
+func newBackupOrigin(channel Channel, createdAt time.Time) *BackupOrigin {
+	origin := &BackupOrigin{CreatedAt: createdAt}
+	for _, key := range channel.StreamKeys {
+		origin.KeyHashes = append(origin.KeyHashes, key.SHA256)
+	}
+	return origin
+}
+
+// mergeRestrictions returns a deleted channel with the restrictions of newer, whose origin follows its own. Once the deleted one has
+// been changed, it gains no key: it may have had that key, and revoked it.
+func mergeRestrictions(deleted, newer Channel) Channel {
+	merged := newer
+	if origin := *deleted.Origin; origin.IsChanged {
+		origin.CreatedAt = newer.Origin.CreatedAt
+		merged = deleted
+		merged.Origin = &origin
+		merged.StreamKeys = slices.DeleteFunc(slices.Clone(deleted.StreamKeys), func(key StreamKey) bool {
+			return slices.Contains(origin.KeyHashes, key.SHA256) && !slices.Contains(newer.Origin.KeyHashes, key.SHA256)
+		})
+	}
+	merged.Settings.IsSuspended = newer.Settings.IsSuspended || deleted.Settings.IsSuspended
+	merged.Settings.IsPublic = newer.Settings.IsPublic && deleted.Settings.IsPublic
+	merged.EnforcesTokens = newer.EnforcesTokens || deleted.EnforcesTokens
+	return merged
 }
 
 type restoredChannel struct {
@@ -109,7 +118,6 @@ type restoreState struct {
 	// lastForgottenTime is that of the last deletion that deleted lacks.
 	lastForgottenTime time.Time
 	revokedViewers    []RevokedViewer
-	oldestBackup      Entry[time.Time]
 }
 
 // readRestoreState reads the tombstones first, so that a creation or deletion which a later read misses fails a batch's conditions.
@@ -130,9 +138,6 @@ func (c *Channels) readRestoreState(ctx context.Context) (state restoreState, er
 	if state.revokedViewers, err = c.ListRevokedViewers(ctx, 0); err != nil {
 		return state, err
 	}
-	if state.oldestBackup, err = c.selectRestores().Get(ctx, oldestBackupKey); err != nil {
-		return state, err
-	}
 	forgotten, err := c.deleted.ReadFloor(ctx)
 	state.lastForgottenTime = forgotten.Value.DeletedAt
 	return state, err
@@ -148,7 +153,6 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 		hasRevokedViewers[viewer.ChannelID] = true
 	}
 	mayHaveBeenDeleted := backup.IsOfThisHistory || !s.lastForgottenTime.IsZero() && !s.lastForgottenTime.Before(backup.CreatedAt)
-	followsRestoredBackup := !backup.IsOfThisHistory && s.oldestBackup.Exists() && backup.CreatedAt.After(s.oldestBackup.Value)
 	// If the backup itself has an ID twice, the later channel is the renamed one, and keeps it.
 	for _, name := range slices.SortedFunc(maps.Keys(backup.Channels), func(a, b string) int {
 		return cmp.Or(backup.Channels[b].CreatedAt.Compare(backup.Channels[a].CreatedAt), cmp.Compare(a, b))
@@ -163,8 +167,12 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 			continue
 		}
 		isIDUsed[channel.ID] = true
-		if deleted, isDeleted := s.deleted[channel.ID]; deleted.HasState() && followsRestoredBackup {
-			channel = mergeRestrictions(channel, deleted.Channel, s.oldestBackup.Value)
+		if channel.Origin = nil; !backup.IsOfThisHistory {
+			channel.Origin = newBackupOrigin(channel, backup.CreatedAt)
+		}
+		deleted, isDeleted := s.deleted[channel.ID]
+		if origin := deleted.Channel.Origin; origin != nil && channel.Origin != nil && backup.CreatedAt.After(origin.CreatedAt) {
+			channel = mergeRestrictions(deleted.Channel, channel)
 		} else if deleted.HasState() {
 			channel = deleted.Channel
 		} else if isDeleted || mayHaveBeenDeleted {
@@ -182,7 +190,7 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 }
 
 // createBatches sets isCreated of the channels whose batch had no conflict.
-func (c *Channels) createBatches(ctx context.Context, channels []*restoredChannel, state restoreState, others []Clause) error {
+func (c *Channels) createBatches(ctx context.Context, channels []*restoredChannel, state restoreState) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(restoreConcurrency)
 	for len(channels) > 0 && ctx.Err() == nil {
@@ -193,16 +201,16 @@ func (c *Channels) createBatches(ctx context.Context, channels []*restoredChanne
 		}
 		batch := channels[:count]
 		channels = channels[count:]
-		group.Go(func() error { return c.createBatch(ctx, batch, state, others) })
+		group.Go(func() error { return c.createBatch(ctx, batch, state) })
 	}
 	cancelErr := ctx.Err()
 	return cmp.Or(group.Wait(), cancelErr)
 }
 
-// createBatch creates all channels and applies others in one transaction, on the conditions of CreateWithUsedID, or does nothing.
-func (c *Channels) createBatch(ctx context.Context, batch []*restoredChannel, state restoreState, others []Clause) error {
+// createBatch creates all channels in one transaction, on the conditions of CreateWithUsedID, or does nothing.
+func (c *Channels) createBatch(ctx context.Context, batch []*restoredChannel, state restoreState) error {
 	floors, floorKey := c.tombstones.floors()
-	clauses := append([]Clause{floors.BuildCondition(floorKey, state.floorRevision)}, others...)
+	clauses := []Clause{floors.BuildCondition(floorKey, state.floorRevision)}
 	for index, item := range batch {
 		idKey := formatIDTombstoneKey(item.channel.ID)
 		catalogWrite, catalogErr := c.catalog.BuildPut(item.name, item.channel.buildCatalogEntry())
