@@ -13,6 +13,6 @@
 Causality alone cannot order two arrivals in different regions that are less than a one-way delay apart, so the choice was between refusals and an estimate. The span of two estimates is right if either is.
 
 **Costs**, by calculation. An idle connection exchanges 50 probes a second for 30 s, in which bids at a near node await a far node's report. An auction with a `sequence` writes 2.3 kB more to etcd per change,
-which about doubles its share of etcd's history. A bid counts if it may have been in time, so behind a paused control node it can be up to 2 s late.
+which about doubles its share of etcd's history.
 
 `TestDelayedUpdateKeepsWhatALaterRequestHasSet` now expects 503 in place of 409 for its update, which is overtaken in part.

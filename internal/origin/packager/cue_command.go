@@ -17,7 +17,8 @@ var (
 	ErrCueConflict   = errors.New("cue conflict")
 	ErrCueNotRunning = errors.New("cue is not running")
 	ErrCueDateRange  = errors.New("cue is out of range")
-	// ErrCueOrderUnknown does not recur for a new request. It also refuses an update that later ones have overtaken only in part.
+	// ErrCueOrderUnknown does not recur for a new request. It also refuses an update that later ones have overtaken only in part,
+	// or whose order relative to the cue's planned end is unknown.
 	ErrCueOrderUnknown = errors.New("the order of two updates is unknown")
 )
 
@@ -70,6 +71,8 @@ type commandDates struct {
 	effect time.Time
 	// request is the earliest date at which the request can have arrived. It is zero for an encoder's cue.
 	request time.Time
+	// proven is a date by which the request counts as having arrived.
+	proven time.Time
 }
 
 // isInTime reports whether the command can have arrived before the planned end of cue, or before the record that reaches it.
@@ -177,6 +180,8 @@ func (l cueList) updateCue(index int, command CueCommand, dates commandDates) (c
 		return nil, nil
 	case !dates.isInTime(current):
 		return nil, fmt.Errorf("%w: cue %q ended at %s", ErrCueNotRunning, current.ID, current.EffectiveEndDate().Format(time.RFC3339Nano))
+	case !current.IsRunningAt(dates.proven) && !current.IsRunningAt(dates.record):
+		return nil, fmt.Errorf("%w: the request may have arrived after cue %q ended at %s", ErrCueOrderUnknown, current.ID, current.PlannedEndDate().Format(time.RFC3339Nano))
 	}
 	if totalDuration, err := next.ParseTotalDuration(); err == nil {
 		endDate, date := current.FirstStartDate().Add(totalDuration), selectLaterTime(dates.record, dates.effect)

@@ -54,6 +54,8 @@ func TestDelayedUpdateKeepsWhatALaterRequestHasSet(t *testing.T) {
 	delayed := buildUpdate("PRICE=15", "STOCK=8")
 	delayed.RequestAge = time.Second
 	require.ErrorIs(t, decideCommand(t, s, delayed).Err, packager.ErrCueOrderUnknown)
+	cues := s.lastRecord().Cues
+	require.Equal(t, buildCue("deal", "PRICE=20", "STOCK=7").Attributes, cues[len(cues)-1].Attributes, "the refusal has no effect")
 	delayed.Attributes = delayed.Attributes[:1]
 	require.Equal(t, buildCue("deal", "PRICE=15", "STOCK=7").Attributes, decideCommand(t, s, delayed).Cues[0].Attributes)
 }

@@ -17,6 +17,8 @@ const (
 	maxRequestAge = 30 * time.Second
 	// orderTolerance is the interval within which two requests whose order is not known count as simultaneous.
 	orderTolerance = 20 * time.Millisecond
+	// maxClockTolerance is the error of a far control node's clock, a round trip at worst, that counts in a bid's favor at a cue's end.
+	maxClockTolerance = 200 * time.Millisecond
 )
 
 // NodeArrival bounds the arrival of a request on the monotonic clock of the control node that has received it.
@@ -36,6 +38,13 @@ type arrival struct {
 func newArrival(command CueCommand, now time.Time) arrival {
 	latestTime := now.Add(-command.RequestAge)
 	return arrival{latestTime.Add(-command.AgeUncertainty), latestTime, command.NodeArrival}
+}
+
+// calculateTolerance returns by how much latestTime may follow a cue's end. It excludes the control node's own uncertainty, which is
+// as long as its stall.
+func (a arrival) calculateTolerance() time.Duration {
+	clockError := a.latestTime.Sub(a.earliestTime) - (a.node.Latest - a.node.Earliest)
+	return min(max(clockError, orderTolerance), maxClockTolerance)
 }
 
 // measureLead returns the least and the most by which a can have preceded other. One node's clock needs no conversion.

@@ -196,6 +196,29 @@ func TestBidThatCanHaveArrivedBeforeThePlannedEndTakesEffect(t *testing.T) {
 	}
 }
 
+func TestBidThatAStallMayHaveHeldBackUntilAfterThePlannedEndHasNoEffect(t *testing.T) {
+	const millisecond = time.Millisecond
+	// The offsets are from the planned end.
+	for name, test := range map[string]struct {
+		earliestOffset, latestOffset, stallDuration time.Duration
+		expected                                    error
+	}{
+		"a stall before the end":     {-900 * millisecond, -10 * millisecond, 890 * millisecond, nil},
+		"a stall across the end":     {-300 * millisecond, 900 * millisecond, 1200 * millisecond, packager.ErrCueOrderUnknown},
+		"a short stall":              {-10 * millisecond, 50 * millisecond, 60 * millisecond, packager.ErrCueOrderUnknown},
+		"an unknown offset of 1.2 s": {-300 * millisecond, 900 * millisecond, 0, packager.ErrCueOrderUnknown},
+	} {
+		s := startSimulatorWithCue(t, "DURATION=3", "PRICE=1")
+		endDate := s.lastRecord().Cues[0].PlannedEndDate()
+		s.runFor(endDate.Sub(s.now) + time.Second)
+		endAge := s.packager.ConvertToDate(s.now).Sub(endDate)
+		bid := buildBid(2, endAge-test.latestOffset, endAge-test.earliestOffset)
+		bid.NodeArrival = packager.NodeArrival{ClockID: 1, Earliest: time.Second, Latest: time.Second + test.stallDuration}
+		require.ErrorIs(t, decideCommand(t, s, bid).Err, test.expected, name)
+		require.Equal(t, test.expected != nil, len(s.lastRecord().Cues) == 1, name)
+	}
+}
+
 func TestNewTimelineKnowsTheSequencedUpdatesOfFiveSeconds(t *testing.T) {
 	s := startSimulatorWithCue(t, "DURATION=1h", "PRICE=1")
 	for sequence := 2; sequence <= 200; sequence++ {

@@ -39,6 +39,8 @@ type pendingCue struct {
 	arrival arrival
 	// The operator's request has arrived between the captures of the frames with earliestRequestDate and requestDate.
 	earliestRequestDate, requestDate time.Time
+	// provenDate is requestDate less the error that is tolerated at a cue's end.
+	provenDate time.Time
 	// mark is nil for a cue that is not an encoder's.
 	mark *mark
 }
@@ -46,7 +48,7 @@ type pendingCue struct {
 func (p *Packager) newPendingCue(command CueCommand, now time.Time) pendingCue {
 	arrival := newArrival(command, now)
 	return pendingCue{
-		command: command, result: new(CueResult), arrival: arrival,
+		command: command, result: new(CueResult), arrival: arrival, provenDate: p.ConvertToDate(arrival.latestTime.Add(-arrival.calculateTolerance())),
 		earliestRequestDate: p.ConvertToDate(arrival.earliestTime).Truncate(time.Millisecond), requestDate: p.ConvertToDate(arrival.latestTime).Truncate(time.Millisecond),
 	}
 }
@@ -92,7 +94,7 @@ func (p *Packager) predictCues(added pendingCue) cueList {
 
 func (p *Packager) tryCommand(cues cueList, pending pendingCue) (cueList, error) {
 	date := calculateCommandDate(p.last)
-	return cues.applyCommand(p.resolveCommand(pending), commandDates{record: date, effect: date, request: pending.earliestRequestDate})
+	return cues.applyCommand(p.resolveCommand(pending), commandDates{record: date, effect: date, request: pending.earliestRequestDate, proven: pending.provenDate})
 }
 
 // AddCueCommand queues a command for the next record. An update or an end takes effect with the first frame after that
@@ -141,7 +143,7 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 	previous, isChanged := cues, false
 	for _, pending := range p.pendingCues {
 		pending.command = p.resolveCommand(pending)
-		dates := commandDates{record: commandDate, effect: nextFrameDate, request: pending.earliestRequestDate}
+		dates := commandDates{record: commandDate, effect: nextFrameDate, request: pending.earliestRequestDate, proven: pending.provenDate}
 		if pending.command.Action == CueStart {
 			dates.effect = p.selectStartDate(pending, header, startTime, now)
 		}
