@@ -13,7 +13,12 @@ The first version would have broken seeks in mpv, which returns to the router wi
 that opens a clip with `bytes=0-` now gets the cacheable redirect. Against a server that delays each response by 1.1 s, ffmpeg 5.1 and mpv kept it only with `max-age` as the
 first directive, so the earlier `private, max-age=86400` had not worked. Chromium seeks at the redirect's URL.
 
+A second test gave ffmpeg a browser's `User-Agent`, as download tools do. It then sought at the router, took the whole file for its range, and wrote 660 packets from second 1 in place of 90 from second 20, with exit code 0.
+libavformat is now recognized by `Icy-MetaData`, and a browser by its `Accept-Encoding`. A media library's open range is a seek, which a router serves for a finished file, and it gets 412 for a range of
+another version (`TestLibavformatWithABrowsersUserAgentGetsItsRangeOrAnError`).
+
 **Rejected.** Refusing every range at a router: a client that reads a finished file in bounded ranges could no longer use its URL.
+Resuming any clip of an ended show: the request of a download that began during the show, or before thinning, is the same, and would join two files again.
 
 **Cost.** `curl -C -` exits with 33 at a router, even if the file has not changed. It resumes at the redirect's URL.
 

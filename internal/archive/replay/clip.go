@@ -294,8 +294,8 @@ func (c *clip) buildResponse(request *request) (_ *httpserver.Response, start, e
 		httpserver.Field{Name: "Access-Control-Expose-Headers", Value: "Vaselka-Start-Date"})
 	start, end, isRange := httpserver.ParseRange(request.Range, size)
 	switch {
-	case isRange && start > 0 && !c.isExpectedBy(request) && strings.HasPrefix(request.UserAgent, "Wget/"):
-		// Wget would skip the start of a whole file, and append the remainder to the other version.
+	case isRange && start > 0 && !c.isExpectedBy(request) && (request.IsMediaLibrary || strings.HasPrefix(request.UserAgent, "Wget/")):
+		// Given a whole file, Wget would append its remainder to the other version, and libavformat would take its start for the range.
 		return frontend.NewError(http.StatusPreconditionFailed, fmt.Sprintf("Range is %.40q, but may refer to another version of the clip: download it from its start", request.Range)), 0, 0
 	case !isRange || !c.isExpectedBy(request):
 		start, end = 0, size

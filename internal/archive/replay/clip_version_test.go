@@ -205,3 +205,32 @@ func TestTransientStoreErrorsDoNotReachTheClient(t *testing.T) {
 	assert.True(t, original == string(body), "the download has the original bytes")
 	assert.Negative(t, f.store.pendingFailureCount.Load())
 }
+
+func TestLibavformatWithABrowsersUserAgentGetsItsRangeOrAnError(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(5, true)
+	log.appendEnd()
+	f := startFixture(t, "", log)
+	fetchRedirect := func(request httpserver.Request) (string, http.Header) {
+		request.UserAgent = "Mozilla/5.0"
+		return f.fetchRedirect(frontend.NewReplayRequest(&request, frontend.Target{}, 0))
+	}
+	for acceptEncoding, expected := range map[string]string{"": "max-age=86400, private", "identity": "no-store"} {
+		_, fields := fetchRedirect(httpserver.Request{Range: "bytes=0-", AcceptEncoding: acceptEncoding})
+		assert.Contains(t, fields.Get("Cache-Control"), expected, acceptEncoding)
+	}
+	name, _ := fetchRedirect(httpserver.Request{Range: "bytes=1000-", HasIcyMetadata: true})
+	fetchStatus := func() int {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.baseURL+name, nil)
+		require.NoError(t, err)
+		request.Header = http.Header{"Range": {"bytes=1000-"}, "User-Agent": {"Mozilla/5.0"}, "Icy-Metadata": {"1"}}
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+	assert.Equal(t, http.StatusPartialContent, fetchStatus())
+	f.thinRecording("72p")
+	f.service.states.expireEntry(testID, 0)
+	assert.Equal(t, http.StatusPreconditionFailed, fetchStatus())
+}

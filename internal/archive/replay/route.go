@@ -41,10 +41,11 @@ func (s *Service) countResponse(response *httpserver.Response) {
 	s.sentSize.Add(float64(max(response.BodySize(), 0)))
 }
 
-// mayUseLibavformat also recognizes players that give it another User-Agent, such as mpv, by the range with which it opens a file.
+// mayUseLibavformat also recognizes a player that hides it, by the range with which it opens a file.
 // A browser seeks at the redirect's URL by itself, and would keep a cacheable redirect for later visits.
 func mayUseLibavformat(request *request) bool {
-	return frontend.IsFFmpeg(request.UserAgent) || request.Range == "bytes=0-" && !strings.HasPrefix(request.UserAgent, "Mozilla/")
+	isBrowser := strings.HasPrefix(request.UserAgent, "Mozilla/") && !request.LacksAcceptEncoding
+	return request.IsMediaLibrary || request.Range == "bytes=0-" && !isBrowser
 }
 
 // pinClip makes request name one file: it gives a clip of a running show the end of its newest media, and any clip its version.
@@ -65,9 +66,9 @@ func (s *Service) pinClip(ctx context.Context, recording *archive.Recording, req
 		return err
 	}
 	// A client that resumes at the router may have the start of another file: the show may have grown or ended since, been thinned,
-	// or been followed by another. A range with an end is random access, which only a growing clip cannot give.
+	// or been followed by another. A range with an end, or a media library's, is random access, which only a growing clip cannot give.
 	start, _, _ := httpserver.ParseRange(request.Range, len(file.head)+file.getEnd().offset)
-	if isResumption := strings.HasSuffix(request.Range, "-"); start > 0 && (isGrowing || isResumption) {
+	if isResumption := strings.HasSuffix(request.Range, "-") && !request.IsMediaLibrary; start > 0 && (isGrowing || isResumption) {
 		request.version = cmp.Or(request.version, unknownVersion)
 	}
 	request.version = cmp.Or(request.version, file.formatVersion())

@@ -43,6 +43,8 @@ type ReplayRequest struct {
 	// Resource starts with the broadcast's ID.
 	Resource, Query, Range, IfRange, UserAgent string
 	IsHead, AcceptsGzip                        bool
+	// IsMediaLibrary identifies a player such as ffmpeg or mpv. LacksAcceptEncoding rules out a browser, whatever UserAgent says.
+	IsMediaLibrary, LacksAcceptEncoding bool
 	// Client has a share of the worker's limited resources. A router does not set it.
 	Client clientshare.Client
 	// CheckAccess returns a refusal if the authorization no longer holds, and otherwise nil. It must be called on the request's worker.
@@ -54,6 +56,7 @@ func NewReplayRequest(request *httpserver.Request, target Target, channelID uint
 	return ReplayRequest{
 		ChannelID: channelID, Resource: target.Resource, Query: request.Query, Range: request.Range, IfRange: request.IfRange, UserAgent: request.UserAgent,
 		IsHead: request.Method == http.MethodHead, AcceptsGzip: request.AcceptsEncoding("gzip"),
+		IsMediaLibrary: request.HasIcyMetadata || IsFFmpeg(request.UserAgent), LacksAcceptEncoding: request.AcceptEncoding == "",
 	}
 }
 

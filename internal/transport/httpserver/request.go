@@ -35,6 +35,8 @@ type Request struct {
 	IsForwardedTLS bool
 	// HasPlaybackSession reports X-Playback-Session-Id, which Apple's player sends also from within Safari.
 	HasPlaybackSession bool
+	// HasIcyMetadata reports Icy-MetaData, which libavformat sends under any User-Agent.
+	HasIcyMetadata bool
 	// IsHTTP10 means that the client cannot tell the end of a streamed body from a failure of the server.
 	IsHTTP10 bool
 	// The request reached this machine between EarliestArrival and LatestArrival.
@@ -77,6 +79,8 @@ func (r *Request) addField(name, value string) {
 		r.contentLengths = append(r.contentLengths, value)
 	case "if-none-match":
 		r.IfNoneMatch = joinValues(&r.joined.ifNoneMatch, r.IfNoneMatch, value)
+	case "icy-metadata":
+		r.HasIcyMetadata = true
 	case "if-range":
 		r.IfRange = value
 	case "user-agent":
