@@ -932,6 +932,13 @@ components:
                   thinning_seconds: { type: integer }
                   thinned_rung: { type: integer }
               enforces_tokens: { type: boolean, description: "Unless the channel is public, it needs tokens even at nodes without playback keys" }
+              origin:
+                type: object
+                description: "Only etcd has it. A backup omits it, and a restore ignores it."
+                properties:
+                  created_at: { type: string, format: date-time }
+                  key_hashes: { type: array, items: { type: string } }
+                  changed: { type: boolean }
               stream_keys:
                 type: array
                 items:
