@@ -233,6 +233,13 @@ func (n *Node) selectRegionLease(current RegionLease) RegionLease {
 	return next
 }
 
+// mayArbiterResume reports whether a process has become silent within HoldDownPeriod, and is not known to have ended.
+func (n *Node) mayArbiterResume(a *regionArbiter) bool {
+	p := n.peersByName[a.Name]
+	return n.isSilentArbiter(a) && n.readClock()-a.answeredAt < HoldDownPeriod && a.health != HealthDraining &&
+		p != nil && p.isRegistered && p.BootID == a.BootID && !p.isDisconnected
+}
+
 // hasArbiterExited reports whether the process has left the directory and does not answer, after a drain or for arbiterExitTimeout.
 func (n *Node) hasArbiterExited(a *regionArbiter) bool {
 	p := n.peersByName[a.Name]
@@ -251,7 +258,7 @@ func countInRegion(arbiters []*regionArbiter, region string) (count int) {
 // maintainRegionLease replaces failed arbiters and a revoked epoch. The generation continues meanwhile.
 func (w *Writer) maintainRegionLease() {
 	n, c := w.node, w.channel
-	current, workingCount, usableCount := c.state.RegionLease, 0, 0
+	current, workingCount, usableCount, hasPausedArbiter := c.state.RegionLease, 0, 0, false
 	if len(n.regionLeases.arbiters) == 0 || c.state.IsClosing || w.isFrozen() || !c.canPropose() {
 		return
 	}
@@ -265,9 +272,11 @@ func (w *Writer) maintainRegionLease() {
 				usableCount++
 			}
 		}
+		hasPausedArbiter = hasPausedArbiter || a.revokedEpoch < current.Epoch && n.mayArbiterResume(a)
 	}
 	if w.leaseProposal.revision != c.revision {
-		if usableCount == maxRegionArbiterCount {
+		// The others suffice for a fence, and leave the writer a spare grant. A replacement would rewrite every state of two regions.
+		if usableCount == maxRegionArbiterCount || usableCount == maxRegionArbiterCount-1 && hasPausedArbiter {
 			return
 		}
 		next, level := n.selectRegionLease(current), priorityRepair

@@ -74,3 +74,35 @@ func TestOriginsInTwoRegionsReplaceEachOther(t *testing.T) {
 		c.requireFenceOutlastsLease(w.listRegionHosts(0)[0])
 	})
 }
+
+func (w *world) pauseArbiter(arbiter partlog.Member, duration time.Duration) {
+	p := w.findHost(arbiter.Name).process
+	p.isPaused = true
+	w.schedule(duration, p.resume)
+}
+
+func TestShortPauseOfAnArbiterRewritesNoState(t *testing.T) {
+	forEachRegionalWorld(t, 6, func(w *world) {
+		c := w.channels[0]
+		lease := c.state.RegionLease
+		paused := choose(w, lease.Arbiters)
+		w.pauseArbiter(paused, registrationLease-time.Second)
+		outage := c.measureLongestOutage(6 * time.Second)
+		w.require(outage < maxUndisturbedOutage, "the channel stopped for %v", outage)
+		w.require(slices.Equal(c.state.RegionLease.Arbiters, lease.Arbiters), "the lease changed from %v to %v", lease, c.state.RegionLease)
+
+		w.pauseArbiter(paused, time.Minute)
+		w.runUntilTrue(12*time.Second, "the arbiter's replacement", func() bool { return !slices.Contains(c.state.RegionLease.Arbiters, paused) })
+	})
+}
+
+func TestSecondSilentArbiterIsReplacedAtOnce(t *testing.T) {
+	forEachRegionalWorld(t, 6, func(w *world) {
+		c := w.channels[0]
+		before := c.state.RegionLease.Arbiters
+		for _, index := range w.random.Perm(len(before))[:2] {
+			w.pauseArbiter(before[index], time.Minute)
+		}
+		w.runUntilTrue(4*time.Second, "a replacement", func() bool { return !slices.Equal(c.state.RegionLease.Arbiters, before) })
+	})
+}
