@@ -22,6 +22,15 @@ var ErrRegionCutOff = fmt.Errorf("%w: the region is cut off from the others", Er
 // ErrRegionMayBeCutOff is ErrRegionCutOff while the loss of one other region, with etcd's leader, would explain the silence too.
 var ErrRegionMayBeCutOff = fmt.Errorf("%w, unless etcd is electing a leader", ErrRegionCutOff)
 
+// SelectLane is Lane for a message that may go to another region. A window's headers take several round trips to get there, and the
+// requests and grants of region leases must not wait behind them.
+func (t MessageType) SelectLane(isDistant bool) Lane {
+	if isDistant && t == TypeListReply {
+		return LaneRecovery
+	}
+	return t.Lane()
+}
+
 // isDistant reports whether p, which may be nil, is in another region.
 func (n *Node) isDistant(p *peer) bool { return p != nil && p.Region != n.config.Self.Region }
 

@@ -91,7 +91,7 @@ func (n *Node) updateRegionArbiters() {
 	if len(l.rankedOrigins) == 0 && len(l.arbiters) == 0 {
 		return
 	}
-	previous := l.arbitersByMember
+	previous, previousArbiters := l.arbitersByMember, l.arbiters
 	l.arbiters, l.arbitersByMember = nil, map[Member]*regionArbiter{}
 	addArbiter := func(member Member, region string) *regionArbiter {
 		if l.arbitersByMember[member] == nil {
@@ -105,6 +105,12 @@ func (n *Node) updateRegionArbiters() {
 			if n.isUsableArbiter(addArbiter(Member{Name: origins[index].Name, BootID: origins[index].BootID}, origins[index].Region)) {
 				usableCount++
 			}
+		}
+	}
+	// After a partition, they answer seconds before they have registered again. Leases that lack them cannot outlast another region's loss.
+	for _, a := range previousArbiters {
+		if p := n.peersByName[a.Name]; a.region != "" && (p == nil || !p.isRegistered) && !n.hasArbiterExited(a) {
+			addArbiter(a.Member, a.region)
 		}
 	}
 	l.arbiters = topology.InterleaveZones(l.arbiters, func(a *regionArbiter) string { return a.region })

@@ -65,7 +65,7 @@ func (s *Service) receiveMessages(messages []*partlog.Message, conn *wire.Conn) 
 	now := time.Now()
 	for _, message := range messages {
 		if links := s.links[message.Sender.Name]; links != nil {
-			if links.heardAt = now; message.Type.Lane() == partlog.LaneControl {
+			if links.heardAt = now; message.Type.SelectLane(links.node.Region != s.config.Self.Region) == partlog.LaneControl {
 				links.inbound = conn
 			}
 		}
@@ -121,14 +121,15 @@ func (s *Service) closeIdleLinks() {
 }
 
 func (s *Service) sendToPeer(links *peerLinks, message *partlog.Message) {
-	lane := message.Type.Lane()
+	isDistant := links.node.Region != s.config.Self.Region
+	lane := message.Type.SelectLane(isDistant)
 	if links.lanes[lane] == nil {
 		links.lanes[lane] = s.newLink(links, lane)
 	}
 	links.isUsed[lane] = true
 	s.metrics.countMessage(message.Type)
 	fields, payload := message.Marshal()
-	isFailing := links.inbound != nil && links.node.Region != s.config.Self.Region && time.Since(links.failedAt) < 2*dialOptions.SilenceTimeout
+	isFailing := links.inbound != nil && isDistant && time.Since(links.failedAt) < 2*dialOptions.SilenceTimeout
 	if isFailing && message.Type.IsReversible() {
 		_ = links.inbound.Send(wire.MessageType(message.Type), fields) // The protocol repeats a lost message.
 	}

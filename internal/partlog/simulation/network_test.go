@@ -15,6 +15,8 @@ type network struct {
 	links [maxRegionalHostCount][maxRegionalHostCount]link
 	// disorderRate is the probability of each of those three, per message.
 	disorderRate float64
+	// hasSlowStart makes long lists of headers take several round trips between regions.
+	hasSlowStart bool
 }
 
 type link struct {
@@ -34,7 +36,8 @@ func (p *process) Send(nodeName string, message *partlog.Message) {
 		return
 	}
 	p.charge(sendCost)
-	link, arrival := &w.network.links[p.index][target.index], w.now+w.drawLatency()+w.findRegionDelay(p.host, target, message.Type.Lane())
+	lane := message.Type.SelectLane(p.regionIndex != target.regionIndex)
+	link, arrival := &w.network.links[p.index][target.index], w.now+w.drawLatency()+w.findRegionDelay(p.host, target, lane)
 	if w.now < link.blockedUntil {
 		if !link.isBuffering {
 			return
@@ -61,8 +64,7 @@ func (p *process) Send(nodeName string, message *partlog.Message) {
 			return
 		}
 	}
-	lane := message.Type.Lane()
-	link.lastArrivals[lane] = max(link.lastArrivals[lane], arrival)
+	link.lastArrivals[lane] = max(link.lastArrivals[lane], arrival) + w.findSlowStartDelay(p.host, target, message)
 	w.schedule(link.lastArrivals[lane]-w.now, deliver)
 }
 

@@ -106,3 +106,30 @@ func TestSecondSilentArbiterIsReplacedAtOnce(t *testing.T) {
 		w.runUntilTrue(4*time.Second, "a replacement", func() bool { return !slices.Equal(c.state.RegionLease.Arbiters, before) })
 	})
 }
+
+func TestListsBetweenRegionsDelayNoGrant(t *testing.T) {
+	forEachLoadedRegionalWorld(t, 6, 2*regionCount, func(w *world) {
+		moved, bystander := w.channels[0], w.channels[regionCount]
+		w.network.hasSlowStart = true
+		w.cutOffRegion(w.listRegionHosts(1), time.Minute, true, true) // Each writer now needs both of its other arbiters.
+		w.runUntil(w.now + 4*time.Second)
+		moved.encoderHosts = w.listRegionHosts(2)
+		moved.handOverToRegion(2)
+		outage := bystander.measureLongestOutage(6 * time.Second)
+		w.require(moved.state.Region == formatRegion(2), "the channel is in %s", moved.state.Region)
+		w.require(outage < maxUndisturbedOutage, "another channel stopped for %v", outage)
+	})
+}
+
+func TestArbitersOfAReturnedRegionServeBeforeTheyRegister(t *testing.T) {
+	forEachRegionalWorld(t, 6, func(w *world) {
+		const duration = 10 * time.Second
+		c, returned := w.channels[0], w.listRegionHosts(0)
+		c.encoderHosts = w.listRegionHosts(1)
+		w.cutOffRegion(returned, duration, true, true)
+		w.blockEtcd(returned, time.Minute)
+		w.runUntil(w.now + duration)
+		w.require(c.state.Region == formatRegion(1) && len(c.state.RegionLease.Arbiters) == 2, "the channel is in %s with the lease %v", c.state.Region, c.state.RegionLease)
+		w.runUntilTrue(3*time.Second, "arbiters in both other regions", func() bool { return len(c.state.RegionLease.Arbiters) == 4 })
+	})
+}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -59,6 +60,14 @@ func (w *world) findRegionDelay(from, to *host, lane partlog.Lane) time.Duration
 		return roundTrip * 5 / 2
 	}
 	return roundTrip / 2
+}
+
+// findSlowStartDelay assumes that TCP's initial window holds 16 headers.
+func (w *world) findSlowStartDelay(from, to *host, message *partlog.Message) time.Duration {
+	if !w.network.hasSlowStart {
+		return 0
+	}
+	return regionRoundTrips[from.regionIndex][to.regionIndex] * time.Duration(bits.Len(uint(len(message.Headers)/16)))
 }
 
 // findRoundTrip takes the way through the third region while the link has failed.
