@@ -29,13 +29,19 @@ import (
 	"vaselka/internal/transport/wire"
 )
 
-var fleetMachineCount = flag.Int("machines", 250, "number of machines in BenchmarkControlPlane")
-
-const (
-	machineChannelCount = 8
-	// logWatcherCount origins, the stores and the locators, watch a channel's log state.
-	logWatcherCount = 9
+var (
+	fleetMachineCount   = flag.Int("machines", 250, "number of machines in BenchmarkControlPlane")
+	machineChannelCount = flag.Int("machine-channels", 8, "number of channels of each machine in BenchmarkControlPlane")
+	churnDuration       = flag.Duration("churn", 10*time.Second, "duration of the step of BenchmarkControlPlane that only rewrites log states")
+	churnRate           = flag.Int("churn-rate", 1000, "log states that BenchmarkControlPlane rewrites per second")
+	profileDirectory    = flag.String("control-profiles", "", "`directory` for a CPU profile of one control node in each step of BenchmarkControlPlane")
 )
+
+// logWatcherCount origins, the stores and the locators, watch a channel's log state.
+const logWatcherCount = 9
+
+// takeoverSlotCount is the number of takeovers that an origin runs at once.
+const takeoverSlotCount = 16
 
 // machineRoles are the nodes of one machine of `vaselka bench machine`.
 var machineRoles = []topology.Role{
@@ -56,6 +62,7 @@ type paddedState struct {
 // lightNode is the control-plane half of a node: its own etcd connections, lease, watches and status port.
 type lightNode struct {
 	self         topology.Node
+	machineIndex int
 	client       *metadata.Client
 	directory    *metadata.Directory
 	registration *metadata.Registration
@@ -70,6 +77,8 @@ type fleet struct {
 	measured *launcher.Cluster
 	nodes    []*lightNode
 	tasks    sync.WaitGroup
+	// profileAddress is empty without profileDirectory.
+	profileAddress string
 }
 
 // BenchmarkControlPlane takes five real control nodes through a peak scenario without media, and logs what each step
@@ -78,18 +87,23 @@ func BenchmarkControlPlane(b *testing.B) {
 	f := &fleet{b: b, cluster: harness.StartCluster(b, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(5)})}
 	b.Cleanup(f.tasks.Wait)
 	lostControls, survivors := harness.DivideControls(b, f.cluster, true)
+	f.enableProfiles(survivors.Nodes[0])
 	f.measured, f.nodes = survivors, make([]*lightNode, *fleetMachineCount*len(machineRoles))
 	f.measureStep("start the nodes", func() { f.startNodes(func(*lightNode) bool { return true }) })
 	f.measureStep("start the channels", f.startChannels)
 	f.measureStep("steady", func() { time.Sleep(10 * time.Second) })
+	f.measureStep("read the channels", f.readChannels)
+	f.measureStep("churn", func() { f.runWithChurn(func() { time.Sleep(*churnDuration) }) })
 	f.measureStep("zone loss", func() { f.loseZone(lostControls) })
 	f.measureStep("leases expire", func() { time.Sleep(15 * time.Second) })
 	f.measureStep("zone returns", func() {
-		for _, control := range lostControls {
-			require.NoError(b, control.Start())
-		}
+		var starts sync.WaitGroup
+		starts.Go(func() { f.restartControls(lostControls, true) })
 		f.startNodes((*lightNode).isInLostZone)
+		starts.Wait()
 	})
+	f.measureStep("an empty control node joins", func() { f.runWithChurn(func() { f.restartControls(lostControls[:1], true) }) })
+	f.measureStep("a control node restarts", func() { f.runWithChurn(func() { f.restartControls(lostControls[1:], false) }) })
 }
 
 func (f *fleet) measureStep(description string, step func()) {
@@ -101,10 +115,14 @@ func (f *fleet) measureStep(description string, step func()) {
 		return devices.Total().TxPackets
 	}
 	before, packetCount, startedAt := harness.SumControlMetrics(f.b, f.measured), countPackets(), time.Now()
+	stopProfile := f.startProfile(description)
 	step()
 	duration, after := time.Since(startedAt), harness.SumControlMetrics(f.b, f.measured)
-	fmt.Printf("%s: %.1f s, %v, %d packets\n",
-		description, duration.Seconds(), harness.ComputeEtcdLoad(f.b, f.measured, before, after, 1), countPackets()-packetCount)
+	load := harness.ComputeEtcdLoad(f.b, f.measured, before, after, 1)
+	fmt.Printf("%s: %.1f s, %.1f CPU s, %.0f writes, %.0f MB, %dk packets, peak %d MiB, database %.0f MiB\n",
+		description, duration.Seconds(), load.CPUSeconds, load.Writes, load.Kilobytes/1000, (countPackets()-packetCount)/1000,
+		f.readPeakMemory()>>20, after["etcd_mvcc_db_total_size_in_bytes"]/float64(len(f.measured.Nodes)<<20))
+	stopProfile()
 }
 
 // startNodes replaces the selected nodes, and returns when all nodes know of them.
@@ -115,7 +133,7 @@ func (f *fleet) startNodes(isSelected func(*lightNode) bool) {
 		}
 	}
 	for _, node := range f.nodes {
-		harness.WaitUntil(f.b, "a registration", node.registration.HasRegistered)
+		f.waitUntil("a registration", node.registration.HasRegistered)
 	}
 	f.waitForConfirmations(time.Now())
 }
@@ -127,7 +145,7 @@ func (f *fleet) startNode(index int) *lightNode {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(f.b, err)
 	ctx, stop := context.WithCancel(f.b.Context())
-	node := &lightNode{client: client, directory: metadata.NewDirectory(client), stop: stop, self: topology.Node{
+	node := &lightNode{machineIndex: machineIndex, client: client, directory: metadata.NewDirectory(client), stop: stop, self: topology.Node{
 		Name: name, Role: role, BootID: client.BootID(), Zone: launcher.FormatZone(index), Machine: fmt.Sprint(machineIndex),
 		PeerAddress: listener.Addr().String(), URL: "http://" + name + ".example.com", TLSURL: "https://" + name + ".example.com",
 	}}
@@ -146,10 +164,10 @@ func (f *fleet) startNode(index int) *lightNode {
 	}
 	if role == topology.RoleOrigin {
 		states := metadata.NewSelection(metadata.NewTable[struct{}](client, "logs"), func(metadata.Entry[struct{}], int64) {})
-		for offset := range logWatcherCount * machineChannelCount {
-			states.AddKey(fmt.Sprint("channel-", (machineIndex*machineChannelCount+offset)%(*fleetMachineCount*machineChannelCount)))
+		for offset := range logWatcherCount * *machineChannelCount {
+			states.AddKey(fmt.Sprint("channel-", (machineIndex**machineChannelCount+offset)%(*fleetMachineCount**machineChannelCount)))
 		}
-		tasks = append(tasks, states.Run)
+		tasks = append(tasks, states.Run, metadata.NewWitness(client, node.self, f.b.TempDir()).Run)
 	}
 	for _, task := range tasks {
 		f.tasks.Go(func() { task(ctx) })
@@ -171,8 +189,8 @@ func (n *lightNode) isInLostZone() bool {
 }
 
 func (n *lightNode) FillReport(report *status.Report) {
-	for index := range machineChannelCount {
-		report.UpdateChannel(fmt.Sprint("channel-", n.self.Machine, "-", index), func(channel *status.Channel) {
+	for index := range *machineChannelCount {
+		report.UpdateChannel(fmt.Sprint("channel-", n.machineIndex**machineChannelCount+index), func(channel *status.Channel) {
 			if channel.ViewerCount, channel.Parent = rand.IntN(200), "relay-104"; n.self.Role == topology.RoleOrigin {
 				channel.Writer = &status.Writer{FrameAgeSeconds: rand.Float64(), CommitDelaySeconds: rand.Float64()}
 			}
@@ -183,7 +201,7 @@ func (n *lightNode) FillReport(report *status.Report) {
 // waitForConfirmations returns when every cache has the writes before instant.
 func (f *fleet) waitForConfirmations(instant time.Time, excluded ...*lightNode) {
 	for _, node := range f.nodes {
-		harness.WaitUntil(f.b, "a confirmation", func() bool {
+		f.waitUntil("a confirmation", func() bool {
 			isBehind := func(table *metadata.Table[struct{}]) bool { return table.ConfirmationTime().Before(instant) }
 			return slices.Contains(excluded, node) || node.directory.ConfirmationTime().After(instant) && !slices.ContainsFunc(node.tables, isBehind)
 		})
@@ -205,7 +223,7 @@ func (f *fleet) startChannels() {
 	format, broadcasts := new(encoder.Session).Format(), replication.NewBroadcasts(nil)
 	var group errgroup.Group
 	group.SetLimit(*fleetMachineCount)
-	for index := range *fleetMachineCount * machineChannelCount {
+	for index := range *fleetMachineCount * *machineChannelCount {
 		group.Go(func() error {
 			channel := fmt.Sprint("channel-", index)
 			if _, err := f.cluster.Admin.ProvisionChannel(f.b.Context(), channel, ""); err != nil {
@@ -232,14 +250,18 @@ func (f *fleet) loseZone(controls []*launcher.Node) {
 	for _, control := range controls {
 		kills.Go(control.Kill)
 	}
-	durations := make([]time.Duration, *fleetMachineCount*machineChannelCount)
+	durations := make([]time.Duration, *fleetMachineCount**machineChannelCount)
 	for _, node := range lost {
 		// Without its client, the node's lease expires as after a crash.
 		kills.Go(func() { node.client.Close(); node.stop() })
 	}
-	for index := range durations {
-		if machineIndex := index / machineChannelCount; f.nodes[machineIndex*len(machineRoles)].isInLostZone() {
+	for machineIndex := range *fleetMachineCount {
+		slots := make(chan struct{}, takeoverSlotCount)
+		for offset := 0; offset < *machineChannelCount && f.nodes[machineIndex*len(machineRoles)].isInLostZone(); offset++ {
+			index := machineIndex**machineChannelCount + offset
 			takeovers.Go(func() {
+				slots <- struct{}{}
+				defer func() { <-slots }()
 				for range 2 {
 					f.writeState(machineIndex-1, fmt.Sprint("channel-", index))
 				}
@@ -250,7 +272,7 @@ func (f *fleet) loseZone(controls []*launcher.Node) {
 	kills.Wait()
 	takeovers.Wait()
 	durations = slices.DeleteFunc(slices.Sorted(slices.Values(durations)), func(duration time.Duration) bool { return duration == 0 })
-	fmt.Printf("%d takeovers: median %v, last %v\n", len(durations), durations[len(durations)/2], slices.Max(durations))
+	fmt.Printf("%d takeovers: %s\n", len(durations), formatDurations(durations))
 	f.waitForConfirmations(lostAt, lost...)
 	survivors := slices.DeleteFunc(slices.Clone(f.nodes), (*lightNode).isInLostZone)
 	for _, node := range survivors {
