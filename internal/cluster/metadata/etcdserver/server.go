@@ -13,10 +13,11 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
-	"golang.org/x/time/rate"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/sharedread"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 )
@@ -96,22 +97,28 @@ func Start(config Config) (*embed.Etcd, error) {
 	if etcdConfig.ClientTLSInfo, etcdConfig.PeerTLSInfo, err = buildTLSInfo(config); err != nil {
 		return nil, err
 	}
-	etcdConfig.GRPCAdditionalServerOptions = append([]grpc.ServerOption{
+	var server *embed.Etcd
+	started := make(chan struct{}) // etcd may serve a request before StartEtcd returns.
+	defer close(started)
+	etcdConfig.GRPCAdditionalServerOptions = slices.Concat([]grpc.ServerOption{
 		grpc.Creds(config.Credentials.NewGRPCCredentials()), // It replaces those of ClientTLSInfo.
 		grpc.StaticConnWindowSize(metadata.FlowControlWindowSize), grpc.StaticStreamWindowSize(metadata.FlowControlWindowSize),
-		grpc.ChainStreamInterceptor(newWatchBatcher(rate.NewLimiter(unbatchedResponsesPerSecond, unbatchedResponsesPerSecond))),
-	}, config.Interceptors...)
+	}, config.Interceptors, sharedread.NewInterceptors(func() *etcdserver.EtcdServer {
+		<-started
+		return server.Server
+	}))
 	etcdConfig.ServiceRegister = config.onServe
 	etcdConfig.EnableGRPCGateway = false
 
 	// Takeovers need etcd, so its own failover is twice as fast as the default.
 	etcdConfig.TickMs, etcdConfig.ElectionMs = 50, 500
 	etcdConfig.AutoCompactionMode, etcdConfig.AutoCompactionRetention = embed.CompactorModePeriodic, metadata.CompactionInterval.String()
+	// A starting member reads all of its log's files, of 64 MB each, and then needs the leader to have the entries of the seconds since its copy.
+	etcdConfig.MaxWalFiles, etcdConfig.SnapshotCatchUpEntries = 2, 20_000
 	etcdConfig.QuotaBackendBytes = config.QuotaBytes
 	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newZapLogger(config.Logger))
 
-	server, err := embed.StartEtcd(etcdConfig)
-	if err != nil {
+	if server, err = embed.StartEtcd(etcdConfig); err != nil {
 		return nil, fmt.Errorf("start etcd in %s: %w", config.DataDirectory, err)
 	}
 	return server, nil

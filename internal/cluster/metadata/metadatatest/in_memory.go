@@ -3,6 +3,7 @@ package metadatatest
 import (
 	"context"
 	"net/url"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 
 	"vaselka/internal/cluster/metadata/etcdserver"
+	"vaselka/internal/cluster/metadata/sharedread"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/transport/memnet"
 )
@@ -40,7 +42,8 @@ func StartEtcdInMemory(t testing.TB, changes ...func(*etcdserver.Config)) *Etcd 
 	})
 	require.NoError(t, err)
 	server.Start()
-	rpcServer := v3rpc.Server(server, tlsConfig, delayRequest, config.Interceptors...)
+	options := slices.Concat(config.Interceptors, sharedread.NewInterceptors(func() *etcdcore.EtcdServer { return server }))
+	rpcServer := v3rpc.Server(server, tlsConfig, delayRequest, options...)
 	stop := sync.OnceFunc(func() {
 		rpcServer.Stop()
 		server.Stop()
