@@ -65,10 +65,19 @@ func (l raftLog) getEnd() witness.Position {
 	return witness.Position{Term: last.GetTerm(), Index: last.GetIndex()}
 }
 
-func (d dataDirectory) findNewestSnapshot() (*walpb.Snapshot, error) {
+// listSnapshots returns at least one, in the order of their indexes.
+func (d dataDirectory) listSnapshots() ([]*walpb.Snapshot, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), d.getWALPath())
 	if err != nil || len(snapshots) == 0 {
 		return nil, fmt.Errorf("read %s: %w", d.getWALPath(), cmp.Or(err, wal.ErrSnapshotNotFound))
+	}
+	return snapshots, nil
+}
+
+func (d dataDirectory) findNewestSnapshot() (*walpb.Snapshot, error) {
+	snapshots, err := d.listSnapshots()
+	if err != nil {
+		return nil, err
 	}
 	return snapshots[len(snapshots)-1], nil
 }
@@ -98,6 +107,8 @@ type storedData struct {
 	mayHaveVoted bool
 	// maxRevision is witness.Evidence.MaxRevision.
 	maxRevision int64
+	// appliedIndex is that of the last entry that the database reflects.
+	appliedIndex uint64
 }
 
 func (d dataDirectory) readStoredData() (data storedData, err error) {
@@ -105,7 +116,7 @@ func (d dataDirectory) readStoredData() (data storedData, err error) {
 	if err == nil {
 		data.raftLog, err = d.readLog(snapshot)
 	}
-	revision, appliedIndex := int64(1), uint64(0) // An empty database has these.
+	revision := int64(1) // That of an empty database.
 	if path := datadir.ToBackendFileName(string(d)); err == nil && fileutil.Exist(path) {
 		database := backend.NewDefaultBackend(zap.NewNop(), path)
 		store := schema.NewMembershipBackend(zap.NewNop(), database)
@@ -113,10 +124,10 @@ func (d dataDirectory) readStoredData() (data storedData, err error) {
 		members, isRemoved := store.MustReadMembersFromBackend()
 		id := types.ID(data.identity.GetNodeID())
 		data.members, data.mayHaveVoted = members, isRemoved[id] || members[id] != nil && !members[id].IsLearner
-		revision, appliedIndex = readRevision(database)
+		revision, data.appliedIndex = readRevision(database)
 		err = database.Close()
 	}
-	data.maxRevision = revision + data.countWritesAfter(appliedIndex)
+	data.maxRevision = revision + data.countWritesAfter(data.appliedIndex)
 	return data, err
 }
 
@@ -150,48 +161,46 @@ func (l raftLog) countWritesAfter(index uint64) int64 {
 	return count
 }
 
-// appendState changes the term and commit index of a stopped member.
-func (d dataDirectory) appendState(log raftLog, state *raftpb.HardState) error {
+// openLog opens the log of a stopped member at its end.
+func (d dataDirectory) openLog(log raftLog) (*wal.WAL, error) {
 	wal.Repair(zap.NewNop(), d.getWALPath()) // A power loss may have torn the last record. ReadAll reports other damage.
 	writer, err := wal.Open(zap.NewNop(), d.getWALPath(), log.snapshot)
 	if err != nil {
+		return nil, err
+	}
+	if _, _, _, err = writer.ReadAll(); err != nil {
+		return nil, errors.Join(err, writer.Close())
+	}
+	return writer, nil
+}
+
+// appendToLog synchronizes the entries and the state of each addition in turn, in the log of a stopped member.
+func (d dataDirectory) appendToLog(log raftLog, additions ...raftLog) error {
+	writer, err := d.openLog(log)
+	if err != nil {
 		return err
 	}
-	if _, _, _, err = writer.ReadAll(); err == nil {
-		err = writer.Save(state, nil)
+	for index := 0; index < len(additions) && err == nil; index++ {
+		err = writer.Save(additions[index].state, additions[index].entries)
 	}
 	return errors.Join(err, writer.Close())
 }
 
-// writeCopy sends the data of a running member: the delimited messages snapshot, state and entries, the last of which is empty, and
-// then the database. The order of the reads puts the database between the snapshot and the end of the log.
-func (d dataDirectory) writeCopy(output io.Writer, database backend.Backend) error {
-	snapshot, err := d.findNewestSnapshot()
-	if err != nil {
-		return err
-	}
-	content := database.Snapshot()
-	defer content.Close()
-	log, err := d.readLog(snapshot)
-	if err != nil {
-		return err
-	}
-	messages := []proto.Message{snapshot, log.state}
-	for _, entry := range append(log.entries, new(raftpb.Entry)) {
+// writeTo sends the delimited messages snapshot, state and entries, the last of which is empty.
+func (l raftLog) writeTo(output io.Writer) error {
+	buffered, messages := bufio.NewWriterSize(output, 256<<10), []proto.Message{l.snapshot, l.state}
+	for _, entry := range l.entries {
 		messages = append(messages, entry)
 	}
-	for _, message := range messages {
-		if _, err := protodelim.MarshalTo(output, message); err != nil {
+	for _, message := range append(messages, new(raftpb.Entry)) {
+		if _, err := protodelim.MarshalTo(buffered, message); err != nil {
 			return err
 		}
 	}
-	_, err = content.WriteTo(output)
-	return err
+	return buffered.Flush()
 }
 
-// installCopy replaces the data of a stopped member with the output of writeCopy, unless that ends before source.LogEnd. The member keeps its
-// identity, so the result is as if the leaders had sent it those entries. input must fail if it is truncated.
-func (d dataDirectory) installCopy(input *bufio.Reader, own raftLog, source witness.MemberState) error {
+func decodeLog(input *bufio.Reader) (raftLog, error) {
 	log := raftLog{snapshot: new(walpb.Snapshot), state: new(raftpb.HardState)}
 	err := cmp.Or(protodelim.UnmarshalFrom(input, log.snapshot), protodelim.UnmarshalFrom(input, log.state))
 	for err == nil {
@@ -201,14 +210,43 @@ func (d dataDirectory) installCopy(input *bufio.Reader, own raftLog, source witn
 		}
 		log.entries = append(log.entries, entry)
 	}
-	if err == nil && log.getEnd().IsBefore(source.LogEnd) {
-		err = fmt.Errorf("the copy ends at %+v, expected at least %+v", log.getEnd(), source.LogEnd)
+	return log, err
+}
+
+func (l raftLog) checkEnd(source witness.MemberState) error {
+	if l.getEnd().IsBefore(source.LogEnd) {
+		return fmt.Errorf("the copy ends at %+v, expected at least %+v", l.getEnd(), source.LogEnd)
 	}
+	return nil
+}
+
+// writeCopy sends the data of a running member: its log, and then its database. The order of the reads puts the database between the
+// snapshot and the end of the log.
+func (d dataDirectory) writeCopy(output io.Writer, database backend.Backend) error {
+	snapshot, err := d.findNewestSnapshot()
 	if err != nil {
 		return err
 	}
-	// The member may have voted in this term, and forgotten it.
-	log.identity, log.state.Term, log.state.Vote = own.identity, new(max(own.state.GetTerm(), log.state.GetTerm())), new(own.identity.GetNodeID())
+	content := database.Snapshot()
+	defer content.Close()
+	log, err := d.readLog(snapshot)
+	if err == nil {
+		err = log.writeTo(output)
+	}
+	if err == nil {
+		_, err = content.WriteTo(output)
+	}
+	return err
+}
+
+// installCopy replaces the data of a stopped member with the output of writeCopy, unless that ends before source.LogEnd. The member keeps its
+// identity, so the result is as if the leaders had sent it those entries. input must fail if it is truncated.
+func (d dataDirectory) installCopy(input *bufio.Reader, own raftLog, source witness.MemberState) error {
+	log, err := decodeLog(input)
+	if err := cmp.Or(err, log.checkEnd(source)); err != nil {
+		return err
+	}
+	log.identity, log.state = own.identity, own.mergeState(log.state)
 	partial := dataDirectory(d.getPath("partial"))
 	defer os.RemoveAll(string(partial))
 	if err := cmp.Or(os.RemoveAll(d.getPath("member-replaced")), partial.createData(log, input)); err != nil {

@@ -57,7 +57,7 @@ func (m *Member) startAsSoleMember(context.Context) (*embed.Etcd, error) {
 	}
 	// etcd would discard the entries that only the other member knew to be committed.
 	state := &raftpb.HardState{Term: new(data.state.GetTerm() + 1), Commit: new(data.getEnd().Index)}
-	if err := m.directory.appendState(data.raftLog, state); err != nil {
+	if err := m.directory.appendToLog(data.raftLog, raftLog{state: state}); err != nil {
 		return nil, err
 	}
 	m.config.Logger.Warn("this node continues as the only etcd member")

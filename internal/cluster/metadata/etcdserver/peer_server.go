@@ -26,6 +26,7 @@ func (m *Member) servePeers() (io.Closer, error) {
 	mux.HandleFunc(statusPath, m.serveStatus)
 	mux.HandleFunc(heartbeatPath, m.serveHeartbeats)
 	mux.HandleFunc(copyPath, m.serveCopy)
+	mux.HandleFunc(tailPath, m.serveTail)
 	mux.HandleFunc(confirmationPath, m.serveConfirmation)
 	mux.HandleFunc(withdrawalPath, m.serveWithdrawal)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {

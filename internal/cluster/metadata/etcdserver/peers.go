@@ -21,6 +21,8 @@ const (
 	// These paths are served beside etcd's own paths on the Raft listener, also before etcd has started.
 	statusPath = "/vaselka/status"
 	copyPath   = "/vaselka/copy"
+	// tailPath is followed by a term and an index.
+	tailPath = "/vaselka/tail/"
 	// withdrawalPath and confirmationPath are followed by a cluster ID.
 	confirmationPath = "/vaselka/confirm/"
 	withdrawalPath   = "/vaselka/withdraw/"

@@ -91,7 +91,7 @@ func (m *Member) tryVerification(ctx context.Context, data storedData, hasAwaite
 	if decision.NeedsNewTerm {
 		// Elections are rarer than seconds, so the clock gives a term above those which the silent nodes know.
 		term := max(data.state.GetTerm()+1, uint64(time.Now().Unix()))
-		return true, m.directory.appendState(data.raftLog, &raftpb.HardState{Term: &term, Commit: new(data.state.GetCommit())})
+		return true, m.directory.appendToLog(data.raftLog, raftLog{state: &raftpb.HardState{Term: &term, Commit: new(data.state.GetCommit())}})
 	}
 	if decision.Source == "" {
 		return true, nil
@@ -99,6 +99,14 @@ func (m *Member) tryVerification(ctx context.Context, data storedData, hasAwaite
 	source := statuses[slices.IndexFunc(statuses, func(status peerStatus) bool { return status.Name == decision.Source })]
 	if !source.hasMember(data.identity.GetNodeID()) {
 		return false, fmt.Errorf("%s has newer data, in which this node is no member", source.Name)
+	}
+	// A further decision would need the members and the revision of the source's database.
+	if decision.IsFinal {
+		tail, err := m.fetchTail(ctx, source, data)
+		if err == nil {
+			return true, m.logCatchUp(source, data.raftLog, "log", m.directory.installTail(tail, data.raftLog, source.MemberState))
+		}
+		m.config.Logger.Info("this etcd member needs a copy of the database", "source", source.Name, "error", err)
 	}
 	return decision.IsFinal, m.copyData(ctx, source, data.raftLog)
 }
@@ -118,9 +126,15 @@ func (m *Member) copyData(ctx context.Context, source peerStatus, own raftLog) e
 	err := m.fetchFromPeer(ctx, source.address, copyPath, func(body io.Reader) error {
 		return m.directory.installCopy(bufio.NewReader(body), own, source.MemberState)
 	})
+	return m.logCatchUp(source, own, "data", err)
+}
+
+// logCatchUp returns err with the source, and with the name of what was copied.
+func (m *Member) logCatchUp(source peerStatus, own raftLog, copiedName string, err error) error {
 	if err != nil {
-		return fmt.Errorf("copy the data of %s: %w", source.Name, err)
+		return fmt.Errorf("copy the %s of %s: %w", copiedName, source.Name, err)
 	}
-	m.config.Logger.Info("this etcd member has caught up from another", "source", source.Name, "previous_index", own.getEnd().Index, "index", source.LogEnd.Index)
+	m.config.Logger.Info("this etcd member has caught up from another", "source", source.Name, "copied", copiedName,
+		"previous_index", own.getEnd().Index, "index", source.LogEnd.Index)
 	return nil
 }
