@@ -35,7 +35,7 @@ func (m *Member) ConfirmChanges(ctx context.Context) error {
 	defer cancel()
 	// Origins report only to the addresses that they have started with, which lack a member that was added or moved since.
 	confirmedByPeer := make(chan struct{}, len(m.config.Members))
-	if _, hasHeardAll := m.witnesses.listAvailable(); !hasHeardAll {
+	if !m.witnesses.hasHeardAll() {
 		for name, address := range m.config.Members {
 			go func() {
 				path := confirmationPath + strconv.FormatUint(record.ClusterID, 10)
@@ -160,7 +160,7 @@ func (m *Member) maintainWitnesses(ctx context.Context, running *runningMember) 
 		}
 		m.witnesses.publishRecord(record)
 		awaited, _ := m.witnesses.publishRecord(firstRecord)
-		available, hasHeardAll := m.witnesses.listAvailable()
+		available, hasHeardAll := m.witnesses.listAvailable(), m.witnesses.hasHeardAll()
 		if running.Leader() != running.MemberID() || len(awaited) > 0 || !hasHeardAll && time.Since(startedAt) < witnessTimeout {
 			continue
 		}

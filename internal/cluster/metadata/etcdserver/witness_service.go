@@ -43,6 +43,8 @@ type witnessService struct {
 	published witness.Record
 	// Each of these is closed and replaced at the next change. Only the reports of witnesses count.
 	nextPublication, nextReport chan struct{}
+	// nextSet is nextPublication for the origins that are no witnesses, which need only a change of the cluster or of its set.
+	nextSet chan struct{}
 }
 
 type receivedReport struct {
@@ -59,6 +61,7 @@ func (r receivedReport) isAvailable() bool {
 func newWitnessService(readCurrentRecord func(context.Context) (witness.Record, error)) *witnessService {
 	return &witnessService{
 		readCurrentRecord: readCurrentRecord, reports: map[string]*receivedReport{}, nextPublication: make(chan struct{}), nextReport: make(chan struct{}),
+		nextSet: make(chan struct{}),
 	}
 }
 
@@ -121,7 +124,10 @@ func (s *witnessService) exchangeRecords(ctx context.Context, report witness.Rep
 	received := s.recordReport(report)
 	for {
 		s.mutex.Lock()
-		published, next := s.published, s.nextPublication
+		published, next := s.published, s.nextSet
+		if published.Set.Contains(report.Name) {
+			next = s.nextPublication
+		}
 		s.mutex.Unlock()
 		var repetition <-chan time.Time
 		switch {
@@ -201,8 +207,7 @@ func (s *witnessService) listReports() (reports []witness.Report) {
 }
 
 // listAvailable returns the origins that can be witnesses of the published record's cluster, and forgets the silent ones.
-// hasHeardAll is false if a current witness has sent no report.
-func (s *witnessService) listAvailable() (nodes []witness.Node, hasHeardAll bool) {
+func (s *witnessService) listAvailable() (nodes []witness.Node) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for name, received := range s.reports {
@@ -212,12 +217,19 @@ func (s *witnessService) listAvailable() (nodes []witness.Node, hasHeardAll bool
 			nodes = append(nodes, received.Node)
 		}
 	}
+	return nodes
+}
+
+// hasHeardAll is false if a current witness has sent no report within witnessTimeout.
+func (s *witnessService) hasHeardAll() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, node := range s.published.Set.Current {
-		if received := s.reports[node.Name]; received == nil || received.FollowedClusterID != s.published.ClusterID {
-			return nodes, false
+		if received := s.reports[node.Name]; received == nil || received.FollowedClusterID != s.published.ClusterID || time.Since(received.receivedAt) > witnessTimeout {
+			return false
 		}
 	}
-	return nodes, true
+	return true
 }
 
 // publishRecord sends a record to the witnesses. It returns those that it awaits, and a channel that is closed when that may have changed.
@@ -225,6 +237,10 @@ func (s *witnessService) publishRecord(record witness.Record) (awaited []string,
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.published.Includes(record) {
+		if s.published.ClusterID != record.ClusterID || !s.published.Set.Equal(record.Set) {
+			close(s.nextSet)
+			s.nextSet = make(chan struct{})
+		}
 		close(s.nextPublication)
 		s.published, s.nextPublication = record, make(chan struct{})
 	}

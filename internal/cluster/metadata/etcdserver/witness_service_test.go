@@ -24,8 +24,7 @@ func TestOriginIsUnavailableOnceItsCallIsCanceled(t *testing.T) {
 		}
 		listAvailable := func() []witness.Node {
 			synctest.Wait()
-			nodes, _ := service.listAvailable()
-			return nodes
+			return service.listAvailable()
 		}
 		service.exchangeRecords(t.Context(), witness.Report{Node: node, Record: record, FollowedClusterID: 1})
 		assert.Len(t, listAvailable(), 1, "after exchangeTimeout")
