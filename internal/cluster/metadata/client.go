@@ -53,8 +53,9 @@ type Client struct {
 
 	members []*member
 	// addresses are those of members in their configured order, separated by spaces.
-	addresses      string
-	preferredIndex atomic.Int32
+	addresses        string
+	preferredIndex   atomic.Int32
+	isConnectedToAll atomic.Bool
 	// smoothedLatency is a moving average of the duration of successful attempts, in nanoseconds.
 	smoothedLatency atomic.Int64
 	// isPopulated is the result of the newest probe.
@@ -131,6 +132,7 @@ func (c *Client) Close() {
 
 // connectToAllMembers keeps a takeover out of the queue of handshakes that follows the loss of a member. It does not block.
 func (c *Client) connectToAllMembers() {
+	c.isConnectedToAll.Store(true)
 	for _, member := range c.members {
 		member.connection.Connect()
 	}
@@ -200,7 +202,7 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 // A write that a member has forwarded to a dead leader is lost without an error, and so is every duplicate until the
 // election ends. An overdue write is therefore repeated only after a linearizable read. The read ends with the
 // election, finds a member that works, and under overload waits behind the write, which is then not repeated at all.
-// Between regions that read is too slow, so the write is also repeated if the leader changes, or another member answers a ping first.
+// The write is also repeated at once if the leader changes, and between regions if another member answers a ping first.
 //
 // If isRepeated, a response with a failed comparison does not prove that the transaction had no effect.
 func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverpb.TxnRequest) (response *etcdserverpb.TxnResponse, isRepeated bool, err error) {
@@ -219,8 +221,7 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 		readEnded := make(chan struct{})
 		readTimer := time.AfterFunc(c.hedgeDelay()<<repeatCount, func() {
 			defer close(readEnded)
-			// etcd fails the reads that wait when its leader changes, so an error is a reason to repeat too.
-			_, _ = c.readRange(ctx, &etcdserverpb.RangeRequest{Key: []byte(keyPrefix + historyTableName + "/" + historyKey)})
+			c.selectWorkingMember(ctx)
 		})
 		select {
 		case <-readEnded:
@@ -246,6 +247,17 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 		case <-ctx.Done():
 			return nil, false, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
+	}
+}
+
+// selectWorkingMember makes a member that answers a linearizable read the preferred one. A client that is connected to all asks them at once,
+// because a lost zone leaves two silent. It also returns after a failure, which a change of the leader can cause.
+func (c *Client) selectWorkingMember(ctx context.Context) {
+	read := NewTable[string](c, historyTableName).buildGetRequest(historyKey)
+	if !c.isConnectedToAll.Load() {
+		_, _ = c.readRange(ctx, read)
+	} else if first := c.raceMembers(ctx, &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{buildReadOperation(read)}}); first.err == nil {
+		c.preferredIndex.Store(int32(first.memberIndex))
 	}
 }
 

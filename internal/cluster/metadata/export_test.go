@@ -27,6 +27,9 @@ func (c *Client) SetTransactionHook(hook TransactionHook) {
 	}
 }
 
+// ConnectToAllMembers makes the client behave as that of an origin.
+func ConnectToAllMembers(client *Client) { client.connectToAllMembers() }
+
 // SendProbe compares etcd with what the client has seen.
 func SendProbe(ctx context.Context, client *Client) error {
 	_, err := client.sendProbe(ctx)

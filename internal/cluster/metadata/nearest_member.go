@@ -2,10 +2,12 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
 const (
@@ -72,7 +74,7 @@ func (c *Client) pingMembers(ctx context.Context) attempt[*etcdserverpb.TxnRespo
 	return c.raceMembers(ctx, &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{buildReadOperation(read)}})
 }
 
-// raceMembers sends a transaction of serializable reads to all members, and returns the first success or the last failure.
+// raceMembers sends a transaction of reads to all members, and returns the first success or the last failure.
 func (c *Client) raceMembers(ctx context.Context, request *etcdserverpb.TxnRequest) (result attempt[*etcdserverpb.TxnResponse]) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -80,6 +82,9 @@ func (c *Client) raceMembers(ctx context.Context, request *etcdserverpb.TxnReque
 	for index, member := range c.members {
 		go func() {
 			response, err := member.Txn(ctx, request)
+			for errors.Is(err, rpctypes.ErrGRPCLeaderChanged) { // The race would otherwise wait for the members that are silent.
+				response, err = member.Txn(ctx, request)
+			}
 			results <- attempt[*etcdserverpb.TxnResponse]{response, index, err}
 		}()
 	}

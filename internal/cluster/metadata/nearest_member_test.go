@@ -3,6 +3,7 @@ package metadata_test
 import (
 	"context"
 	"log/slog"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -95,6 +96,27 @@ func TestWriteLeavesASilentMemberAfterOneRoundTrip(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, isSwapped)
 		require.Less(t, time.Since(startedAt), 200*time.Millisecond, "the write waited for its timeout")
+	})
+}
+
+func TestOriginLeavesTwoSilentMembersAfterOneHedgeDelay(t *testing.T) {
+	memnet.RunTest(t, func(t *testing.T) {
+		etcd := metadatatest.StartEtcdInMemory(t)
+		for index := range 10 { // A client orders the members at random.
+			first, second, working := startProxy(t, etcd.Address), startProxy(t, etcd.Address), startProxy(t, etcd.Address)
+			client := newProxiedClient(t, etcd, first, second, working)
+			metadata.ConnectToAllMembers(client)
+			time.Sleep(time.Second)
+			first.pause()
+			second.pause()
+			startedAt := time.Now()
+			_, isSwapped, err := metadata.NewTable[int](client, "numbers").CompareAndSwap(t.Context(), strconv.Itoa(index), 0, 7)
+			first.resume()
+			second.resume()
+			require.NoError(t, err)
+			require.True(t, isSwapped)
+			require.Less(t, time.Since(startedAt), 300*time.Millisecond)
+		}
 	})
 }
 

@@ -19,7 +19,8 @@ import (
 )
 
 // Raft notices a dead leader only by its silence, after 0.5 to 1 s, and every takeover of a lost zone waits for that.
-// A port that refuses connections shows at once that the leader's process has ended. See journal/etcd-election.md.
+// A port that refuses connections shows that the leader's process has ended. The kernel takes up to 400 ms to close that of a large one,
+// which heartbeats cover. See journal/etcd-election.md.
 
 const (
 	// campaignInterval is the time that one member has to win before the next tries. One with a shorter log loses.
@@ -59,7 +60,10 @@ func (m leaderMonitor) replaceAfterFailure(ctx context.Context, leader types.ID)
 		if member.ID == m.server.MemberID() {
 			break
 		}
-		m.waitForCampaign(ctx, member)
+		// A member of the leader's zone may accept connections, and never answer.
+		campaignContext, cancel := cancelWhen(ctx, func() bool { return m.heartbeats.isSilent(member.ID, time.Now()) })
+		m.waitForCampaign(campaignContext, member)
+		cancel()
 	}
 	if ctx.Err() == nil {
 		m.server.Logger().Warn("the leader's process has ended or is silent; starting an election")
@@ -85,17 +89,23 @@ func (m leaderMonitor) listVoters() []*membership.Member {
 
 // waitForFailure returns when the leader has exited or is silent, or ctx ends.
 func (m leaderMonitor) waitForFailure(ctx context.Context, leader types.ID) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := cancelWhen(ctx, func() bool {
+		return m.heartbeats.isSilent(leader, time.Now()) && m.heartbeats.isLeaderSilent(leader, m.listVoters(), time.Now())
+	})
 	defer cancel()
-	if m.heartbeats.received != nil {
-		go func() {
-			defer cancel()
-			for wait.Sleep(ctx, redialDelay) && !m.heartbeats.isLeaderSilent(leader, m.listVoters(), time.Now()) {
-				continue
-			}
-		}()
-	}
 	m.waitForExit(ctx, leader)
+}
+
+// cancelWhen returns a context that ends once condition, which it polls, is true.
+func cancelWhen(ctx context.Context, condition func() bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for !condition() && wait.Sleep(ctx, redialDelay) {
+			continue
+		}
+	}()
+	return ctx, cancel
 }
 
 // waitForExit holds a connection to the member until its port refuses one, or ctx ends.

@@ -20,14 +20,14 @@ import (
 	"vaselka/internal/transport/wait"
 )
 
-// Between regions, Raft replaces a silent leader after its timeout, a pre-vote and a vote, and two members can split that vote.
-// Members therefore send each other what they know of the leader, which replaces the first two. See journal/region-loss.md.
+// Raft replaces a silent leader after its timeout, a pre-vote and a vote, and two members can split that vote. Members therefore send
+// each other what they know of the leader, which replaces the first two. See journal/region-loss.md and journal/etcd-election.md.
 
 const (
 	heartbeatPath     = "/vaselka/heartbeats"
 	heartbeatInterval = 25 * time.Millisecond
-	// leaderSilenceTimeout must have passed at a majority, so one lossy link starts no election.
-	leaderSilenceTimeout = 300 * time.Millisecond
+	// A silence must have lasted this long at a majority, so one lossy link starts no election.
+	silenceTimeoutInOneRegion, silenceTimeoutBetweenRegions = 150 * time.Millisecond, 300 * time.Millisecond
 	// distanceResolution keeps the members of one region in the order of their IDs.
 	distanceResolution = 20 * time.Millisecond
 	// connectTimeout precedes the first retransmission of a SYN, which would count as distance.
@@ -54,9 +54,37 @@ type receivedHeartbeat struct {
 
 // heartbeats holds the newest heartbeat of each other member.
 type heartbeats struct {
-	mutex sync.Mutex
-	// received is nil in a cluster of one region.
+	silenceTimeout time.Duration
+
+	mutex    sync.Mutex
 	received map[types.ID]receivedHeartbeat
+	// This process has run without a stall from resumedAt to tickedAt. During a stall, heartbeats wait in its sockets.
+	resumedAt, tickedAt time.Time
+}
+
+func newHeartbeats(hasRegions bool) *heartbeats {
+	h := &heartbeats{silenceTimeout: silenceTimeoutInOneRegion, received: map[types.ID]receivedHeartbeat{}}
+	if hasRegions {
+		h.silenceTimeout = silenceTimeoutBetweenRegions
+	}
+	return h
+}
+
+// recordTick must be called every heartbeatInterval.
+func (h *heartbeats) recordTick(now time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if now.Sub(h.tickedAt) > h.silenceTimeout/2 {
+		h.resumedAt = now
+	}
+	h.tickedAt = now
+}
+
+// isSilent reports whether this process has run for silenceTimeout without a heartbeat of a member.
+func (h *heartbeats) isSilent(id types.ID, now time.Time) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return now.Sub(h.tickedAt) <= h.silenceTimeout/2 && min(now.Sub(h.resumedAt), now.Sub(h.received[id].receivedAt)) > h.silenceTimeout
 }
 
 func (h *heartbeats) getNewest(id types.ID) receivedHeartbeat {
@@ -68,15 +96,14 @@ func (h *heartbeats) getNewest(id types.ID) receivedHeartbeat {
 func (h *heartbeats) describeLeader(leader types.ID, now time.Time) heartbeat {
 	newest := h.getNewest(leader)
 	// A stream that has not reconnected since an earlier outage says nothing about the present leader.
-	silence := now.Sub(newest.receivedAt)
-	return heartbeat{Leader: leader, RoundTrip: newest.senderRoundTrip, IsLeaderSilent: silence > leaderSilenceTimeout && silence < handshakeTimeout}
+	return heartbeat{Leader: leader, RoundTrip: newest.senderRoundTrip, IsLeaderSilent: h.isSilent(leader, now) && now.Sub(newest.receivedAt) < handshakeTimeout}
 }
 
 // isLeaderSilent reports whether this member and enough others for a majority of voters hear nothing from leader.
 func (h *heartbeats) isLeaderSilent(leader types.ID, voters []*membership.Member, now time.Time) bool {
 	silentCount := 1
 	for _, voter := range voters {
-		if newest := h.getNewest(voter.ID); newest.Leader == leader && newest.IsLeaderSilent && now.Sub(newest.receivedAt) < leaderSilenceTimeout {
+		if newest := h.getNewest(voter.ID); newest.Leader == leader && newest.IsLeaderSilent && now.Sub(newest.receivedAt) < h.silenceTimeout {
 			silentCount++
 		}
 	}
@@ -104,7 +131,8 @@ func (h *heartbeats) rankSuccessors(leader, self types.ID, voters []*membership.
 
 // receiveAll keeps a stream from each other member until ctx ends.
 func (h *heartbeats) receiveAll(ctx context.Context, server *etcdserver.EtcdServer, dialPeer peerDialer) {
-	for isStarted := map[types.ID]bool{server.MemberID(): true}; wait.Sleep(ctx, retryDelay); {
+	for isStarted := map[types.ID]bool{server.MemberID(): true}; wait.Sleep(ctx, heartbeatInterval); {
+		h.recordTick(time.Now())
 		for _, member := range server.Cluster().Members() {
 			if id := member.ID; !isStarted[id] {
 				isStarted[id] = true

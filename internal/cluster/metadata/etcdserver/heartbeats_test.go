@@ -31,11 +31,28 @@ func TestLeaderIsSilentOnlyForAMajority(t *testing.T) {
 		"report of an earlier leader":  {400 * time.Millisecond, 0, heartbeat{Leader: 1, IsLeaderSilent: true}, false},
 		"stream has not reconnected":   {time.Minute, 0, silent, false},
 	} {
-		h := heartbeats{received: map[types.ID]receivedHeartbeat{
+		h := heartbeats{silenceTimeout: silenceTimeoutBetweenRegions, tickedAt: now, received: map[types.ID]receivedHeartbeat{
 			2: {heartbeat: test.other, receivedAt: now.Add(-test.otherAge)}, 3: {receivedAt: now.Add(-test.leaderAge)},
 		}}
 		assert.Equal(t, test.isSilent, h.isLeaderSilent(3, testVoters, now), name)
 	}
+}
+
+func TestOwnStallIsNoSilence(t *testing.T) {
+	h, now := newHeartbeats(false), time.Now()
+	runFor := func(duration time.Duration) {
+		for end := now.Add(duration); now.Before(end); now = now.Add(heartbeatInterval) {
+			h.recordTick(now)
+		}
+	}
+	runFor(time.Second)
+	h.received[3] = receivedHeartbeat{receivedAt: now}
+	now = now.Add(time.Second)
+	require.False(t, h.isSilent(3, now), "before the first tick after the stall")
+	runFor(silenceTimeoutInOneRegion)
+	require.False(t, h.isSilent(3, now))
+	runFor(heartbeatInterval)
+	require.True(t, h.isSilent(3, now))
 }
 
 func TestNearestMemberCampaignsFirst(t *testing.T) {

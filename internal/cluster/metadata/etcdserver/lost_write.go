@@ -9,7 +9,7 @@ import (
 )
 
 // failOnLeaderChange ends the transactions that were waiting when the leader changed. A write that was forwarded to the previous one is
-// lost without an error, and its client would find that out only with a timeout and a read between regions.
+// lost without an error, and its client would find that out only with a timeout and a read.
 func (m *Member) failOnLeaderChange(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	running := m.running.Load()
 	// Without a leader, Raft holds a proposal until there is one.

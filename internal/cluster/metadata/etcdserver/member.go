@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
@@ -68,7 +67,7 @@ type runningMember struct {
 	// untilStop ends when etcd starts to stop.
 	untilStop   context.Context
 	peerHandler http.Handler
-	heartbeats  heartbeats
+	heartbeats  *heartbeats
 }
 
 // GetLocalStore returns nil unless etcd runs and has had a quorum, before which its data may be empty or far behind.
@@ -146,14 +145,9 @@ func (m *Member) Run(ctx context.Context, onJoined func()) error {
 	}
 }
 
-// hasRegions enables what shortens an election between regions. Within one, it would only make a busy leader lose its role sooner.
-func (m *Member) hasRegions() bool { return m.client.PrefersNearestMember }
-
 // startServer starts etcd behind the listener of servePeers.
 func (m *Member) startServer(config Config) (*embed.Etcd, error) {
-	if config.RaftListen = ""; m.hasRegions() {
-		config.Interceptors = append(slices.Clip(config.Interceptors), grpc.ChainUnaryInterceptor(m.failOnLeaderChange))
-	}
+	config.RaftListen, config.Interceptors = "", append(slices.Clip(config.Interceptors), grpc.ChainUnaryInterceptor(m.failOnLeaderChange))
 	config.onServe = func(server *grpc.Server) {
 		m.witnesses.register(server)
 		m.clientServer.Store(server)
@@ -167,10 +161,8 @@ func (m *Member) startServer(config Config) (*embed.Etcd, error) {
 func (m *Member) superviseServer(ctx context.Context, server *embed.Etcd, onJoined func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	running := &runningMember{EtcdServer: server.Server, untilStop: ctx, peerHandler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server)}
-	if m.hasRegions() {
-		running.heartbeats.received = map[types.ID]receivedHeartbeat{}
-		go running.heartbeats.receiveAll(ctx, server.Server, m.dialPeer)
-	}
+	running.heartbeats = newHeartbeats(m.client.PrefersNearestMember)
+	go running.heartbeats.receiveAll(ctx, server.Server, m.dialPeer)
 	m.running.Store(running)
 	defer func() {
 		cancel()
@@ -191,7 +183,7 @@ func (m *Member) superviseServer(ctx context.Context, server *embed.Etcd, onJoin
 	dialPeer := func(ctx context.Context, address string) (net.Conn, error) {
 		return m.dialPeer(ctx, new(net.Dialer).DialContext, address)
 	}
-	go leaderMonitor{server.Server, dialPeer, &running.heartbeats}.run(ctx)
+	go leaderMonitor{server.Server, dialPeer, running.heartbeats}.run(ctx)
 	go m.isolateMembers(ctx, running)
 	failure := make(chan error, 1)
 	// etcd closes its store only after the goroutines of GoAttach have returned.
