@@ -12,10 +12,11 @@ import (
 // maxUsedPercent is the share of etcd's quota from which the rest is kept for takeovers, new broadcasts and revocations.
 const maxUsedPercent = 75
 
-// From earlyCompactionPercent of the quota, etcd keeps only minHistoryAge of its history, and not CompactionInterval. An auction
-// adds 40 kB a second to it.
+// From earlyCompactionPercent of the quota or earlyCompactionSize, etcd keeps only minHistoryAge of its history, and not CompactionInterval.
+// An auction adds 40 kB a second to it. The database's file never shrinks by itself, and an empty member copies all of it.
 const (
 	earlyCompactionPercent = 40
+	earlyCompactionSize    = 256 << 20
 	minHistoryAge          = 30 * time.Second
 )
 
@@ -32,7 +33,7 @@ type spaceReading struct {
 	readAt time.Time
 }
 
-// Run reads a member's status about once a second, and compacts a history that fills the quota, until ctx ends.
+// Run reads a member's status about once a second, and compacts a large history, until ctx ends.
 func (m *SpaceMonitor) Run(ctx context.Context) {
 	var checkpoint *spaceReading
 	for sleepWithJitter(ctx, probeInterval) {
@@ -41,7 +42,7 @@ func (m *SpaceMonitor) Run(ctx context.Context) {
 		if checkpoint == nil {
 			checkpoint = reading
 		} else if reading.readAt.Sub(checkpoint.readAt) >= minHistoryAge {
-			if reading.exceedsShare(earlyCompactionPercent) {
+			if reading.exceedsShare(earlyCompactionPercent) || reading.status.DbSizeInUse > earlyCompactionSize {
 				m.compactHistory(ctx, checkpoint.status.GetHeader().GetRevision())
 			}
 			checkpoint = reading

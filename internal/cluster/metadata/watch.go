@@ -17,7 +17,7 @@ const (
 	// probeTimeout is how long a watch that is behind a probe's revision may stay silent.
 	probeTimeout = 2 * time.Second
 	retryDelay   = 200 * time.Millisecond
-	// CompactionInterval is the least time for which etcd keeps its history, unless that fills its quota. A watch that is further behind reads its keys again.
+	// CompactionInterval is the least time for which etcd keeps its history, unless that is large. A watch that is further behind reads its keys again.
 	CompactionInterval = 5 * time.Minute
 )
 
