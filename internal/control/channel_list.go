@@ -5,10 +5,10 @@ import (
 	"math"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/status"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/partlog"
 )
@@ -21,15 +21,21 @@ func (a *API) listChannels(request *http.Request, _ noBody) (admin.ChannelList, 
 	if err := a.refreshChannelCache(request.Context()); err != nil {
 		return admin.ChannelList{}, err
 	}
-	entries := slices.DeleteFunc(a.Channels.ListCached(), func(entry channelEntry) bool {
-		return entry.Key <= query.After || query.IsLive != nil && *query.IsLive != a.state(entry).IsLive() ||
-			query.IsSuspended != nil && *query.IsSuspended != entry.Value.Settings.IsSuspended || !entry.Value.Settings.Labels.MatchesAll(query.Labels)
-	})
 	list := admin.ChannelList{Channels: []admin.Channel{}}
-	if len(entries) > query.Limit {
-		entries, list.NextAfter = entries[:query.Limit], entries[query.Limit-1].Key
+	var entries []channelEntry
+	var names []string
+	for entry := range a.Channels.ListCachedAfter(query.After) {
+		if query.IsLive != nil && *query.IsLive != a.state(entry).IsLive() ||
+			query.IsSuspended != nil && *query.IsSuspended != entry.Value.Settings.IsSuspended || !entry.Value.Settings.Labels.MatchesAll(query.Labels) {
+			continue
+		}
+		if len(entries) == query.Limit {
+			list.NextAfter = names[len(names)-1]
+			break
+		}
+		entries, names = append(entries, entry), append(names, entry.Key)
 	}
-	trees := a.buildTrees("")
+	trees := a.buildTrees(status.NewChannelSelection(names...))
 	for _, entry := range entries {
 		list.Channels = append(list.Channels, a.describeChannel(entry, trees[entry.Key]))
 	}

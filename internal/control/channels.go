@@ -59,7 +59,7 @@ func (a *API) channel(request *http.Request, _ noBody) (admin.Channel, error) {
 	if err != nil {
 		return admin.Channel{}, err
 	}
-	tree := a.buildTrees(entry.Key)[entry.Key]
+	tree := a.buildTree(entry.Key)
 	channel := a.describeChannel(entry, tree)
 	channel.Tree = tree
 	return channel, nil

@@ -56,7 +56,7 @@ func (a *API) copyRecentCueIDs(ctx context.Context) error {
 		return metadata.ErrUnavailable
 	}
 	var keys []string
-	for _, entry := range a.States.ListCached() {
+	for _, entry := range a.States.FilterCached(func(entry stateEntry) bool { return len(entry.Value.RecentCueIDs) > 0 }) {
 		for _, id := range entry.Value.RecentCueIDs {
 			if key := origin.FormatCueKey(entry.Key, entry.Value.BroadcastID(), id); entry.Value.IsOpen() && !a.UsedCueIDs.Cached(key).Exists() {
 				keys = append(keys, key)

@@ -20,21 +20,19 @@ func (a *API) state(channel channelEntry) partlog.State {
 	return partlog.State{}
 }
 
-// buildTrees groups the nodes' reports by channel, in the direction of the media. onlyName, if not empty, selects one channel.
-func (a *API) buildTrees(onlyName string) map[string][]admin.TreeNode {
+// buildTrees groups the nodes' reports by channel, in the direction of the media. A nil selection has all channels.
+func (a *API) buildTrees(selection *status.ChannelSelection) map[string][]admin.TreeNode {
 	trees := make(map[string][]admin.TreeNode)
 	for node, report := range a.listReports(topology.ListRoles()...) {
-		channels := report.Channels
-		if channel, isReported := channels[onlyName]; isReported {
-			channels = map[string]status.Channel{onlyName: channel}
-		} else if onlyName != "" {
-			continue
-		}
-		for name, channel := range channels {
+		for name, channel := range report.SelectChannels(selection) {
 			trees[name] = append(trees[name], admin.TreeNode{Name: node.Name, Role: node.Role, Channel: channel})
 		}
 	}
 	return trees
+}
+
+func (a *API) buildTree(channelName string) []admin.TreeNode {
+	return a.buildTrees(status.NewChannelSelection(channelName))[channelName]
 }
 
 func (a *API) describeChannel(entry channelEntry, tree []admin.TreeNode) admin.Channel {

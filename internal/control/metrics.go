@@ -69,7 +69,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	nodes := c.api.describeNodes().Nodes
 	storeCounts := calculateRegionStoreCounts(nodes)
 	var total, withHealthyHost status.Audience
-	trees := c.api.buildTrees("")
+	trees := c.api.buildTrees(nil)
 	for _, entry := range c.api.Channels.ListCached() {
 		state := c.api.state(entry)
 		health := c.api.diagnoseHealth(state, trees[entry.Key])

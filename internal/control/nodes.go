@@ -36,7 +36,7 @@ func (a *API) describeNodes() admin.NodeList {
 func (a *API) describeNode(registration topology.Node) admin.Node {
 	node := admin.Node{Node: registration, State: admin.NodeUnreachable}
 	if report := a.GetReport(node.Name); report != nil {
-		node.State, node.IsReporting, node.CPUCores, node.ChannelCount = admin.NodeUp, true, report.CPUCores, len(report.Channels)
+		node.State, node.IsReporting, node.CPUCores, node.ChannelCount = admin.NodeUp, true, report.CPUCores, report.CountChannels()
 		node.ViewerCount, node.ViewerCapacity = report.ViewerCount, report.ViewerCapacity
 	}
 	if node.IsDraining {

@@ -111,14 +111,15 @@ func (a *outputAssigner) observeRelays(entries []outputsEntry) {
 // isCutOffFromWriter is false while the writer itself does not work, because no other relay would do better.
 func (a *API) isCutOffFromWriter(relayReport *status.Report, channelName string) bool {
 	state := a.States.Cached(channelName).Value
-	if received, hasWindow := relayReport.Channels[channelName]; hasWindow && !received.IsStale || !state.IsLive() || !state.HasWriter() {
+	if received, hasWindow := relayReport.FindChannel(channelName); hasWindow && !received.IsStale || !state.IsLive() || !state.HasWriter() {
 		return false
 	}
 	report := a.GetReport(state.WriterName())
 	if report == nil {
 		return false
 	}
-	writer := report.Channels[channelName].Writer
+	written, _ := report.FindChannel(channelName)
+	writer := written.Writer
 	return writer != nil && !writer.IsSuspended && writer.CommitDelaySeconds < 1
 }
 

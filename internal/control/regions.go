@@ -40,7 +40,7 @@ func (a *API) describeRegion(name string) admin.Region {
 			continue
 		}
 		region.NodeCount++
-		for channelName, channel := range report.Channels {
+		for channelName, channel := range report.SelectChannels(nil) {
 			if state := a.States.Cached(channelName).Value; state.IsLive() && state.WriterName() == node.Name {
 				region.BroadcastCount++
 			}

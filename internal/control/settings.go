@@ -68,7 +68,7 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 	if err == nil && changesRetention {
 		err = a.confirmRetention(request.Context(), entry, readErr)
 	}
-	channel := a.describeChannel(entry, a.buildTrees(entry.Key)[entry.Key])
+	channel := a.describeChannel(entry, a.buildTree(entry.Key))
 	channel.IsPending = err != nil
 	return channel, err
 }

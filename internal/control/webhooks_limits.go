@@ -44,12 +44,25 @@ func (s *WebhookSender) countBatches(channelName string) (channelCount, clusterC
 	return len(s.queues[channelName]), s.batchCount
 }
 
+// listBacklogs returns the set of the channels with at least minBacklogBatchCount undelivered batches.
+func (s *WebhookSender) listBacklogs() map[string]bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	backlogs := map[string]bool{}
+	for channelName, batches := range s.queues {
+		if len(batches) >= minBacklogBatchCount {
+			backlogs[channelName] = true
+		}
+	}
+	return backlogs
+}
+
 // updateFullMarks sets the IsOutboxFull of each log state whose channel has reached a limit, and clears it once the backlog is gone.
 func (s *WebhookSender) updateFullMarks(ctx context.Context) error {
 	isEtcdFull := s.CheckEtcdSpace() != nil
-	for _, entry := range s.States.ListCached() {
-		batchCount, _ := s.countBatches(entry.Key)
-		isFull := batchCount >= minBacklogBatchCount && (entry.Value.IsOutboxFull || isEtcdFull || s.CheckBacklog(entry.Key) != nil)
+	backlogs := s.listBacklogs()
+	for _, entry := range s.States.FilterCached(func(entry stateEntry) bool { return entry.Value.IsOutboxFull || backlogs[entry.Key] }) {
+		isFull := backlogs[entry.Key] && (entry.Value.IsOutboxFull || isEtcdFull || s.CheckBacklog(entry.Key) != nil)
 		if err := replication.SetOutboxFull(ctx, s.States, entry, isFull); err != nil {
 			return err
 		}

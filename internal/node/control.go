@@ -90,7 +90,7 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addTask(etcdSpace.Run)
 	reports := status.NewCollector(node.listAllNodes, node.peerDialer)
 	node.addTask(reports.Run)
-	reports.FullRateNodeCount = 300
+	reports.FullRateNodeCount, reports.DefersChannels = 300, true
 	api := control.NewAPI(control.Config{
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
 		Writers: origin.NewCueClient(node.peerDialer), GetReport: reports.Report,

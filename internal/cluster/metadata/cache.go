@@ -1,9 +1,9 @@
 package metadata
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"reflect"
 	"slices"
@@ -35,6 +35,8 @@ type cache[T any] struct {
 	entries      map[string]Entry[T]
 	confirmedAt  time.Time
 	currentSince time.Time
+	// sortedKeys is nil, or has the keys of entries and some that have been deleted. It changes under mutex, which readers share.
+	sortedKeys atomic.Pointer[[]string]
 	// nextConfirmation is closed and replaced when confirmedAt advances.
 	nextConfirmation chan struct{}
 }
@@ -50,11 +52,50 @@ func (c *cache[T]) Cached(key string) Entry[T] {
 
 // ListCached returns the cached entries in key order.
 func (c *cache[T]) ListCached() []Entry[T] {
+	return c.FilterCached(func(Entry[T]) bool { return true })
+}
+
+// FilterCached returns the cached entries that isSelected accepts, in key order. isSelected must not block, or use the cache.
+func (c *cache[T]) FilterCached(isSelected func(Entry[T]) bool) []Entry[T] {
 	c.mutex.RLock()
-	entries := slices.Collect(maps.Values(c.entries))
-	c.mutex.RUnlock()
-	slices.SortFunc(entries, func(a, b Entry[T]) int { return cmp.Compare(a.Key, b.Key) })
+	defer c.mutex.RUnlock()
+	var keys []string
+	for key, entry := range c.entries {
+		if isSelected(entry) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	entries := make([]Entry[T], len(keys))
+	for index, key := range keys {
+		entries[index] = c.entries[key]
+	}
 	return entries
+}
+
+// ListCachedAfter yields the cached entries whose keys sort after afterKey, in key order. It includes each key that exists throughout
+// the iteration, and costs a sort only after a key has been created.
+func (c *cache[T]) ListCachedAfter(afterKey string) iter.Seq[Entry[T]] {
+	return func(yield func(Entry[T]) bool) {
+		keys := c.getSortedKeys()
+		start, _ := slices.BinarySearch(keys, afterKey+"\x00")
+		for _, key := range keys[start:] {
+			if entry := c.Cached(key); entry.Exists() && !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+func (c *cache[T]) getSortedKeys() []string {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	keys := c.sortedKeys.Load()
+	if keys == nil {
+		keys = new(slices.Sorted(maps.Keys(c.entries)))
+		c.sortedKeys.Store(keys)
+	}
+	return *keys
 }
 
 // Subscribe calls onChange for each cached entry, and then for each change after it has been applied to the cache.
@@ -154,7 +195,9 @@ func (c *cache[T]) applyEntry(entry Entry[T]) {
 	}
 	c.mutex.Lock()
 	if entry.Exists() {
-		c.entries[entry.Key] = entry
+		if c.entries[entry.Key] = entry; !previous.Exists() {
+			c.sortedKeys.Store(nil)
+		}
 	} else {
 		delete(c.entries, entry.Key)
 	}

@@ -21,9 +21,9 @@ func (c Channel) RequiresToken() bool { return c.EnforcesTokens && !c.Settings.I
 func (c *Channels) EnforceTokens(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(restoreConcurrency)
-	for _, cached := range c.ListCached() {
-		if cached.Value.EnforcesTokens || ctx.Err() != nil {
-			continue
+	for _, cached := range c.FilterCached(func(entry Entry[Channel]) bool { return !entry.Value.EnforcesTokens }) {
+		if ctx.Err() != nil {
+			break
 		}
 		group.Go(func() error {
 			errUnchanged := errors.New("the channel has been deleted or marked meanwhile")

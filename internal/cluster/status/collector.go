@@ -2,7 +2,6 @@ package status
 
 import (
 	"context"
-	"encoding/json"
 	"sync"
 	"time"
 
@@ -22,6 +21,8 @@ type Collector struct {
 	// FullRateNodeCount, unless it is 0, is the number of nodes up to which the collector receives every report. Of more nodes it
 	// receives every second, third or fourth. It must be set before any use.
 	FullRateNodeCount int
+	// DefersChannels decodes only the channels that a reader selects. It must be set before any use.
+	DefersChannels bool
 
 	listNodes     func() []topology.Node
 	dialer        wire.Dialer
@@ -178,12 +179,7 @@ func (c *Collector) storeMessage(target *subscription, message wire.Message, rou
 			load.RoundTrip = roundTrip
 		}
 	} else {
-		getReport = sync.OnceValue(func() (report *Report) {
-			if json.Unmarshal(message.Body, &report) != nil {
-				return nil
-			}
-			return report
-		})
+		getReport = sync.OnceValue(func() *Report { return decodeReport(message.Body, c.DefersChannels) })
 	}
 	if c.onReport != nil && getReport() != nil {
 		c.onReport(getReport())

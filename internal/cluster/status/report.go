@@ -34,7 +34,8 @@ type Report struct {
 	CertificateNotBefore time.Time `json:"certificate_not_before,omitzero"`
 	// LacksPlaybackKeys is set by an edge that cannot verify tokens, and so refuses private channels.
 	LacksPlaybackKeys bool `json:"lacks_playback_keys,omitempty"`
-	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves.
+	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves. A collector with DefersChannels
+	// leaves it nil, so the readers of its reports use FindChannel, SelectChannels and CountChannels.
 	Channels map[string]Channel `json:"channels,omitempty"`
 	// ReplayCounters has those of an edge that have grown lately.
 	ReplayCounters []ReplayCounter `json:"replay_counters,omitempty"`
@@ -46,6 +47,10 @@ type Report struct {
 	ThumbnailChannelIDs map[string]uint64 `json:"thumbnail_channel_ids,omitempty"`
 	// AudienceTokens maps the token of each WHIP host to its channel, in the reports of a ThumbnailService.
 	AudienceTokens map[string]string `json:"audience_tokens,omitempty"`
+
+	// channelLines is nil, or the encoding of Channels.
+	channelLines  []byte
+	channelFilter keyFilter
 }
 
 // Channel describes one channel on one node. Each component sets the fields that it knows.

@@ -2,7 +2,6 @@ package status
 
 import (
 	"context"
-	"encoding/json"
 	"math/rand/v2"
 	"sync"
 	"syscall"
@@ -90,7 +89,7 @@ func (s *Service) Run(ctx context.Context) error {
 		for _, source := range s.sources {
 			source.FillReport(&report)
 		}
-		data, err := json.Marshal(report)
+		data, err := encodeReport(report)
 		if err != nil {
 			return err
 		}
