@@ -91,10 +91,10 @@ func (f *fixture) requireComplete(w *watch) {
 // The large values overflow the feed's log, while the watches that are not read fall behind it.
 func TestEachWatchGetsEveryEventOnceAndInOrder(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
-		random, revision := rand.New(rand.NewPCG(3, 4)), int64(1)
+		random := rand.New(rand.NewPCG(3, 4))
 		var watches []*watch
 		for step := range 300 {
-			revision = f.writeKey(fmt.Sprint([]string{"table/", "table/", "table0", "other/"}[random.IntN(4)], step%7), []int{10, 500_000}[random.IntN(5)/4])
+			revision := f.writeKey(fmt.Sprint([]string{"table/", "table/", "table0", "other/"}[random.IntN(4)], step%7), []int{10, 500_000}[random.IntN(5)/4])
 			if step%40 == 20 {
 				watches = append(watches, f.startWatch(max(1, revision-[]int64{0, 5, 200}[len(watches)%3])))
 			}
