@@ -38,7 +38,10 @@ func (c *channel) isAbandoned() bool {
 		} else if p != nil {
 			delay += calculateAllowance(p.queueDelay)
 		}
-		return rank == 0 || silence > delay+time.Duration(rank-1)*pingInterval
+		if rank-1 != c.state.selectFirstSuccessor() {
+			delay += pingInterval
+		}
+		return rank == 0 || silence > delay
 	}
 	// Other nodes hear nothing from a healthy writer. They act only on the directory, which a partition between two
 	// origins does not affect, so those two do not take the channel from each other in turns.

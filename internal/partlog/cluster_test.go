@@ -30,7 +30,9 @@ type largeCluster struct {
 	revisions  map[string]int64
 	isEtcdDown bool
 	swapDelay  time.Duration
-	capacity   int
+	// swapError, unless it is nil, is the immediate result of each swap.
+	swapError error
+	capacity  int
 	// writeCount counts the writes of states, requestCount their batches, and eventCount their deliveries to watchers.
 	writeCount, requestCount, eventCount int
 }
@@ -41,6 +43,8 @@ type testNode struct {
 	Observer
 	cluster *largeCluster
 	isDown  bool
+	// refusesConnections makes each message to the node a disconnection.
+	refusesConnections bool
 	// isUnconfirmed withholds etcd's confirmations from the node.
 	isUnconfirmed bool
 	wallOffset    time.Duration
@@ -135,6 +139,9 @@ func (n *testNode) WallTime() time.Time   { return sequenceEpoch.Add(n.cluster.n
 
 func (n *testNode) Send(nodeName string, message *Message) {
 	target := n.cluster.nodes[nodeName]
+	if target.refusesConnections {
+		n.schedule(0, func() { n.ObserveDisconnection(nodeName) })
+	}
 	target.schedule(n.cluster.getDelay(nodeName, message), func() { target.Receive(message) })
 }
 
@@ -142,6 +149,10 @@ func (n *testNode) SwapStates(swaps []StateSwap, done func([]SwapResult)) {
 	c, results := n.cluster, make([]SwapResult, len(swaps))
 	if c.requestCount++; c.isEtcdDown {
 		n.schedule(time.Second, func() { done(slices.Repeat([]SwapResult{{Err: ErrUnavailable}}, len(swaps))) })
+		return
+	}
+	if c.swapError != nil {
+		n.schedule(0, func() { done(slices.Repeat([]SwapResult{{Err: c.swapError}}, len(swaps))) })
 		return
 	}
 	n.schedule(c.swapDelay, func() {

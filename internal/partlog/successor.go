@@ -13,17 +13,25 @@ func (w *Writer) FindSuccessorName() string {
 		}
 		return ""
 	}
-	// The seed spreads a lost origin's channels over all of its peers. One in its own zone may be lost with it.
-	name, others := "", w.followers[1:]
-	for offset := range uint64(len(others)) {
-		f := others[(w.channel.seed+offset)%uint64(len(others))]
+	name, others, first := "", w.followers[1:], w.channel.state.selectFirstSuccessor()
+	for offset := range others {
+		f := others[(first+offset)%len(others)]
 		switch p := n.peersByName[f.Name]; {
 		case p == nil || !p.isRegistered || p.health > HealthDegraded || w.assessMember(f.Member) != HealthGood:
-		case p.Zone != n.config.Self.Zone:
+		case p.Zone != n.config.Self.Zone: // One in this zone may be lost with the writer.
 			return f.Name
 		default:
 			name = f.Name
 		}
 	}
 	return name
+}
+
+// selectFirstSuccessor returns the index in Members[1:] of the member that gets the encoder and adopts the channel first, so that no two
+// compete. The timeline's random bits spread a lost origin's channels over all of its peers.
+func (s *State) selectFirstSuccessor() int {
+	if s.RequiredStore != "" {
+		return max(s.findMember(s.RequiredStore)-1, 0)
+	}
+	return int(uint64(s.Timeline) % uint64(max(len(s.Members)-1, 1)))
 }

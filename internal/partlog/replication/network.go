@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"vaselka/internal/cluster/pki"
@@ -13,7 +14,11 @@ import (
 	"vaselka/internal/transport/wire"
 )
 
-const serviceName = "log"
+const (
+	serviceName = "log"
+	// redialDelay follows a refused connection. Without it, each message to a dead origin would cost a dial.
+	redialDelay = 200 * time.Millisecond
+)
 
 // Messages flow from the dialler to the listener, and heartbeats flow back. Their absence replaces a connection after a partition,
 // sooner than TCP's retransmission backoff would resume it. Reversible messages flow back too while the listener's own connection fails.
@@ -33,6 +38,8 @@ type peerLinks struct {
 	// inbound is the control lane that the origin has opened, or nil. failedAt is the last failure of this node's own.
 	inbound  *wire.Conn
 	failedAt time.Time
+	// refusedAt is the last time at which the port of an origin in this region refused that lane.
+	refusedAt time.Time
 }
 
 // RegisterServices adds the log's service to the node's peer port.
@@ -121,6 +128,12 @@ func (s *Service) closeIdleLinks() {
 }
 
 func (s *Service) sendToPeer(links *peerLinks, message *partlog.Message) {
+	if links.refusedAt.After(links.heardAt) && time.Since(links.refusedAt) < redialDelay {
+		if message.Type == partlog.TypeQuery { // Its takeover waits for the outcome.
+			s.deferred = append(s.deferred, func() { s.node.ObserveDisconnection(links.node.Name) })
+		}
+		return
+	}
 	isDistant := links.node.Region != s.config.Self.Region
 	lane := message.Type.SelectLane(isDistant)
 	if links.lanes[lane] == nil {
@@ -160,7 +173,10 @@ func (s *Service) newLink(links *peerLinks, lane partlog.Lane) *wire.Link {
 			isSilence := errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded)
 			if lane == partlog.LaneControl {
 				s.post(func() {
-					if links.failedAt = time.Now(); !isSilence {
+					if links.failedAt = time.Now(); errors.Is(err, syscall.ECONNREFUSED) && origin.Region == s.config.Self.Region {
+						links.refusedAt = links.failedAt
+					}
+					if !isSilence {
 						s.node.ObserveDisconnection(origin.Name)
 					}
 				})

@@ -47,6 +47,12 @@ var allFaultKinds = []faultKind{
 	}},
 	{"etcd outage", func(w *world, _ *host, duration time.Duration) { w.blockEtcd(w.hosts, duration) }},
 	{"etcd partition", func(w *world, target *host, duration time.Duration) { w.blockEtcd([]*host{target}, duration) }},
+	{"slow etcd", func(w *world, _ *host, duration time.Duration) {
+		setFor(w, &w.etcd.requestCost, w.drawDuration(5*time.Millisecond, 200*time.Millisecond), duration)
+	}},
+	{"refused connections", func(w *world, target *host, duration time.Duration) {
+		target.refusedUntil = max(target.refusedUntil, w.now+duration)
+	}},
 	{"late watches", func(w *world, _ *host, duration time.Duration) {
 		setFor(w, &w.etcd.watchDelay, w.drawDuration(10*time.Millisecond, time.Second), duration)
 	}},

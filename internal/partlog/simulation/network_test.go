@@ -44,7 +44,7 @@ func (p *process) Send(nodeName string, message *partlog.Message) {
 		}
 		arrival += link.blockedUntil - w.now
 	}
-	if target.process == nil && target.refusesConnections {
+	if target.process == nil && target.refusesConnections || w.now < target.refusedUntil {
 		p.executeAfter(arrival-w.now, func() { p.node.ObserveDisconnection(nodeName) })
 		return
 	}

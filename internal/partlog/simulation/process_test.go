@@ -22,7 +22,9 @@ type host struct {
 	process *process
 	// refusesConnections distinguishes a killed process from a machine without power.
 	refusesConnections bool
-	isGoneForGood      bool
+	// refusedUntil is the end of a fault in which a firewall refuses the connections to a running process.
+	refusedUntil  time.Duration
+	isGoneForGood bool
 	// isUnregistered makes the process read etcd without a registration, as while its region is drained.
 	isUnregistered bool
 	syncDelay      time.Duration

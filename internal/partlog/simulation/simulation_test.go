@@ -81,7 +81,7 @@ var requiredOutcomes = []string{
 	"raised sequence limit", "swap applied after its timeout", "confirmed barrier", "history check", "damaged file",
 	"ended watch", "proven absence", "dropped member", "required store", "swap for a revoked key", "session of an ended broadcast",
 	"event: broadcast.ended", "event: broadcast.away", "event: cue.updated", "coalesced event",
-	"lost timeline with proven discontinuities",
+	"lost timeline with proven discontinuities", "batch of swaps",
 }
 
 func TestSeedReproducesItsRun(t *testing.T) {

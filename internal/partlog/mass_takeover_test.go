@@ -1,0 +1,123 @@
+package partlog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// killNodes stops the selected nodes, and shows that to all others as a closed connection does.
+func (c *largeCluster) killNodes(isSelected func(*testNode) bool) {
+	for _, n := range c.nodes {
+		n.isDown, n.refusesConnections = isSelected(n), isSelected(n)
+	}
+	for index := range c.origins {
+		for _, origin := range c.origins {
+			if n := c.node(index); !n.isDown && c.nodes[origin.Name].isDown {
+				n.ObserveDisconnection(origin.Name)
+			}
+		}
+	}
+}
+
+func TestZoneLossCostsOneWritePerTakeoverAndFewRequestsPerOrigin(t *testing.T) {
+	t.Parallel()
+	const originCount, channelsPerOrigin = 18, 60
+	c := startLargeCluster(t, originCount, channelsPerOrigin)
+	c.runFor(time.Minute)
+	successors, takeoverCounts := map[int]*testNode{}, map[*testNode]int{}
+	for index := range originCount * channelsPerOrigin {
+		name := buildRequest(index).Channel
+		if writer := c.nodes[c.states[name].WriterName()]; writer.config.Self.Zone == "zone-0" {
+			successors[index] = c.nodes[writer.channel(name).writer.FindSuccessorName()]
+			takeoverCounts[successors[index]]++
+		}
+	}
+	for _, count := range takeoverCounts {
+		require.Less(t, count, channelsPerOrigin*3/4, "the mean is half of channelsPerOrigin")
+	}
+
+	c.writeCount, c.requestCount, c.swapDelay = 0, 0, 2*TickInterval
+	c.killNodes(func(n *testNode) bool { return n.config.Self.Zone == "zone-0" })
+	acquiredCount := 0
+	for index, successor := range successors {
+		successor.Acquire(buildRequest(index), func(_ *Writer, err error) {
+			require.NoError(t, err)
+			require.Empty(t, c.states[buildRequest(index).Channel].IncompleteStores)
+			acquiredCount++
+		})
+	}
+	c.runFor(3*c.swapDelay + TickInterval)
+	require.Equal(t, len(successors), acquiredCount)
+	require.Equal(t, len(successors), c.writeCount)
+	require.LessOrEqual(t, c.requestCount, 2*maxSwapRequestCount*len(takeoverCounts))
+}
+
+func TestWriterThatOneMemberReachesIsNotSealedWithoutEtcd(t *testing.T) {
+	t.Parallel()
+	c, request := startLargeCluster(t, 3, 1), buildRequest(0)
+	require.Len(t, c.states[request.Channel].Members, storeCount)
+	c.isEtcdDown = true
+	c.getDelay = func(_ string, message *Message) time.Duration {
+		if message.Type == TypeQuery {
+			return time.Hour
+		}
+		return 0
+	}
+	c.node(1).Acquire(request, func(*Writer, error) {})
+	c.node(1).ObserveDisconnection(c.origins[0].Name)
+	c.runFor(ProgressTimeout)
+	require.False(t, c.node(0).channel(request.Channel).writer.isFrozen())
+}
+
+func TestFailedWritesAreRepeatedWithBackoff(t *testing.T) {
+	t.Parallel()
+	const duration = 10 * time.Second
+	c := startLargeCluster(t, 3, 1)
+	c.runFor(time.Minute)
+	c.swapError, c.requestCount = ErrUnavailable, 0
+	c.node(0).channel(buildRequest(0).Channel).writer.Release()
+	c.runFor(duration)
+	require.LessOrEqual(t, c.requestCount, int(duration/maxSwapRetryDelay)+4)
+
+	c.swapError = nil
+	c.runFor(2 * maxSwapRetryDelay)
+	require.False(t, c.states[buildRequest(0).Channel].HasWriter())
+}
+
+func TestTakeoverOvertakesQueuedChanges(t *testing.T) {
+	t.Parallel()
+	const channelsPerOrigin = 5 * MaxSwapCount
+	c := startLargeCluster(t, 3, channelsPerOrigin)
+	c.runFor(time.Minute)
+	c.swapDelay = probeInterval
+	for index := range channelsPerOrigin {
+		c.node(1).channel(buildRequest(3*index + 1).Channel).writer.Release()
+	}
+	c.killNodes(func(n *testNode) bool { return n == c.node(0) })
+	startedAt := c.now
+	require.NoError(t, c.node(1).acquire(buildRequest(0)))
+	require.LessOrEqual(t, c.now-startedAt, 2*c.swapDelay+TickInterval)
+}
+
+func TestWriterThatHasJustOpenedAGenerationIsNotTakenOver(t *testing.T) {
+	t.Parallel()
+	c, request := startLargeCluster(t, 6, 1), buildRequest(0)
+	local := c.node(0).channel(request.Channel)
+	c.getDelay = func(_ string, message *Message) time.Duration {
+		if message.Type == TypeAcknowledge && message.Key.Channel == request.Channel {
+			return time.Hour
+		}
+		return 0
+	}
+	c.isEtcdDown = true
+	c.runFor(2 * failureTimeout)
+	require.True(t, local.writer.isStalled())
+	c.isEtcdDown = false
+	for generation, end := local.state.Generation, c.now+2*ProgressTimeout; local.state.Generation == generation; c.runFor(TickInterval) {
+		require.Less(t, c.now, end, "the writer has not replaced its stores")
+	}
+	require.True(t, local.writer.isStalled())
+	require.Equal(t, &RemoteWriterError{NodeName: c.origins[0].Name}, c.node(1).acquire(request))
+}
