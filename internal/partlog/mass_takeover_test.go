@@ -76,6 +76,7 @@ func TestFailedWritesAreRepeatedWithBackoff(t *testing.T) {
 	const duration = 10 * time.Second
 	c := startLargeCluster(t, 3, 1)
 	c.runFor(time.Minute)
+	c.node(1).isDown, c.node(2).isDown = true, true
 	c.swapError, c.requestCount = ErrUnavailable, 0
 	c.node(0).channel(buildRequest(0).Channel).writer.Release()
 	c.runFor(duration)

@@ -247,6 +247,7 @@ func TestWriterProvesNoEndAcrossATimelineThatItLacks(t *testing.T) {
 			w.runUntil(w.now + 8*time.Second)
 		}
 		w.require(c.state.Region == formatRegion(0), "the channel is in %s", c.state.Region)
+		w.runUntilTrue(time.Second, "the encoder, which reconnects at random", func() bool { return c.encoderBroadcast != nil })
 		recordCount := 0
 		for record := range c.encoderBroadcast.served {
 			if record.Timeline == c.state.Timeline {
