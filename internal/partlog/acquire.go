@@ -233,9 +233,9 @@ func (n *Node) checkAdmission() error {
 	switch {
 	case !n.config.HasAdmissionControl:
 		return nil
-	case n.shedding.suspendedCount > 0 && slices.ContainsFunc(n.peers, func(p *peer) bool { return hasCapacity(p) && p.queueDelay == 0 }):
+	case n.shedding.suspendedCount > 0 && slices.ContainsFunc(n.peers, func(p *peer) bool { return hasCapacity(p) && p.cpuState == cpuSpare }):
 		return fmt.Errorf("%w: origin %q lacks CPU time", ErrUnavailable, n.self.Name)
-	case writerCount*copyCount < n.config.Capacity && (n.GetQueueDelay() > 0 || !n.congestion.slowCommits.hasLasted(ProgressTimeout, n.readClock())):
+	case writerCount*copyCount < n.config.Capacity && (n.cpuState != cpuSpare || !n.congestion.slowCommits.hasLasted(ProgressTimeout, n.readClock())):
 		return nil
 	case slices.ContainsFunc(n.peers, hasCapacity) || writerCount*copyCount < n.config.Capacity:
 		return fmt.Errorf("%w: origin %q is full or overloaded with %d broadcasts", ErrUnavailable, n.self.Name, writerCount)

@@ -156,6 +156,7 @@ func (c *channel) enterGeneration(previous State) {
 	if c.takeover != nil && c.isNamedAsWriter() {
 		n.observer.OnGenerationOpened(c.name, c.state, c.takeover.cause, c.takeover.reason, c.takeover.finishTiming())
 	}
+	isRelocation := c.takeover != nil && c.takeover.reason == reasonCPU
 	fencedDuration := c.takeover.measureFencedDuration()
 	c.takeover, c.finalReport, c.writerSeenAt, c.generationObservedAt = nil, nil, n.readClock(), n.readClock()
 	if c.state.WriterName() != previous.WriterName() {
@@ -177,7 +178,9 @@ func (c *channel) enterGeneration(previous State) {
 		return
 	}
 	if c.writer == nil {
-		c.startWriter(fencedDuration)
+		if c.startWriter(fencedDuration); isRelocation {
+			c.writer.relocatedAt = n.readClock()
+		}
 	}
 	c.writer.openGeneration()
 }

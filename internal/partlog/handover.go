@@ -28,12 +28,17 @@ func (s *recurringCondition) hasLasted(duration, now time.Duration) bool {
 type writerEligibility struct {
 	// isolation is the loss of etcd, which hides revocations, or slow round trips to most peers.
 	isolation recurringCondition
-	// unreachableAt is the last time that a fan-out child kept looking elsewhere for one of the node's channels.
+	// lateConfirmationAt is the last time at which the states were too old.
+	lateConfirmationAt time.Duration
+	// unreachableAt is the last time that fan-out children kept looking elsewhere for most of the node's watched channels.
 	unreachableAt time.Duration
+	// referredMajority is the number of watched channels with referrals less that of those without, at referralsCountedAt.
+	referredMajority   int
+	referralsCountedAt time.Duration
 }
 
 func (n *Node) isEligibleWriter() bool {
-	return n.readClock()-max(n.isolation.lastAt, n.unreachableAt, n.overload.observedAt) > HoldDownPeriod && n.GetQueueDelay() == 0
+	return n.readClock()-max(n.isolation.lastAt, n.lateConfirmationAt, n.unreachableAt, n.overload.observedAt) > HoldDownPeriod && n.cpuState == cpuSpare
 }
 
 // reportReferral tells the writer that a fan-out child has asked this node for it. A child does that once when it
@@ -48,16 +53,31 @@ func (c *channel) reportReferral() {
 
 func (w *Writer) handleReferral() {
 	// A writer without a record or a quorum passes no barrier, and one without CPU time passes them late, however well it is connected.
-	if w.updateCoverage(); w.lastCommitted == nil || w.probeStatus() != StatusOK || w.getQueueDelay() > 0 {
+	if w.updateCoverage(); w.lastCommitted == nil || w.probeStatus() != StatusOK || w.lacksCPU() {
 		return
 	}
 	now := w.node.readClock()
 	if previous := w.referrals; now-previous.lastAt > barrierTimeout && previous.lastAt-previous.firstAt >= failureTimeout {
 		w.referralsIgnoredUntil = previous.lastAt + HoldDownPeriod
 	}
-	if w.referrals.record(now); w.referrals.hasLasted(barrierTimeout, now) {
+	if w.referrals.record(now); w.referrals.hasLasted(barrierTimeout, now) && w.node.areMostChannelsReferred() {
 		w.node.unreachableAt = now
 	}
+}
+
+// areMostChannelsReferred tells a fault of this node's links, which all of its watched channels share, from one of a child.
+func (n *Node) areMostChannelsReferred() bool {
+	if now := n.readClock(); now-n.referralsCountedAt >= probeInterval {
+		n.referralsCountedAt, n.referredMajority = now, 0
+		for _, c := range n.activeChannels {
+			if w := c.writer; w != nil && w.referrals.hasLasted(0, now) {
+				n.referredMajority++
+			} else if w != nil && now-w.barrierAt < barrierTimeout {
+				n.referredMajority--
+			}
+		}
+	}
+	return n.referredMajority > 0
 }
 
 // findSuccessor returns the member that must become the writer, or nil.
@@ -69,7 +89,7 @@ func (w *Writer) findSuccessor() *follower {
 		return w.selectFollower(func(p *peer) bool { return p.health <= HealthDegraded })
 	case w.followers[0].isLost, n.IsDiskBlocked(), w.isWaitingForOwnDisk(), isUnreachable && n.measureSilence(max(w.barrierAt, w.openedAt)) > barrierTimeout:
 		return w.selectFollower(func(p *peer) bool { return p.health == HealthGood })
-	case isUnreachable && w.referrals.firstAt > w.referralsIgnoredUntil, n.isolation.hasLasted(failureTimeout, now):
+	case isUnreachable && w.referrals.firstAt > w.referralsIgnoredUntil && now-n.unreachableAt <= barrierTimeout, n.isolation.hasLasted(failureTimeout, now):
 		return w.selectFollower(func(p *peer) bool { return p.health == HealthGood && p.isEligibleWriter })
 	}
 	return nil
@@ -115,7 +135,7 @@ func (w *Writer) selectFollower(isEligible func(*peer) bool) (selected *follower
 func (c *channel) handleHandover(request *Message) {
 	n := c.node
 	if !c.isLoaded || !c.state.HasWriter() || request.Key.Generation != c.state.Generation || !n.canBecomeWriter() || !n.areStatesFresh() ||
-		c.isDistant() && n.refusesDistantChannels() {
+		c.isDistant() && n.refusesDistantChannels() || request.Reason == reasonCPU && !n.getPermissions().acceptsHandovers {
 		return
 	}
 	if c.takeover == nil && request.Sender.isSameProcess(c.state.Members[0]) {

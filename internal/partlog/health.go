@@ -10,13 +10,13 @@ const (
 	blockedWriteThreshold = ProgressTimeout + slowWriteThreshold
 )
 
-// Health is a node's own assessment of its fitness as a store. Lower is better.
+// Health is a node's own assessment of its disk. A lack of CPU time is no part of it, since that must not move stores. Lower is better.
 type Health uint8
 
 const (
 	// HealthGood means that the node may receive any work.
 	HealthGood Health = iota
-	// HealthDegraded means that the disk is full, or was slow or failed recently, or that the node has suspended channels. It is chosen only if no other is left.
+	// HealthDegraded means that the disk is full, or was slow or failed recently. It is chosen only if no other is left.
 	HealthDegraded
 	// HealthDraining means that the node is about to exit.
 	HealthDraining
@@ -45,7 +45,7 @@ func (n *Node) health() Health {
 		return HealthFailed
 	case n.isDraining:
 		return HealthDraining
-	case disk.isFull, n.shedding.suspendedCount > 0, now-max(disk.failedAt, disk.slowAt) < HoldDownPeriod,
+	case disk.isFull, now-max(disk.failedAt, disk.slowAt) < HoldDownPeriod,
 		disk.pendingCount > 0 && n.measureSilence(disk.progressAt) > slowWriteThreshold:
 		return HealthDegraded
 	default:

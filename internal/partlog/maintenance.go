@@ -24,7 +24,7 @@ func (w *Writer) assessMember(member Member) Health {
 func (n *Node) maintainWriters() {
 	now := n.readClock()
 	isMaintenanceDue := n.probedAt == n.tickedAt && n.areStatesFresh() && !n.isolation.hasLasted(0, now) &&
-		n.saturation.delay < busyDelay && !n.shedding.hasUrgentTakeovers
+		n.getPermissions().replacesStores && !n.shedding.hasUrgentTakeovers
 	start, channelCount := n.maintenanceIndex, len(n.activeChannels)
 	for offset := range channelCount {
 		index := (start + 1 + offset) % channelCount
@@ -89,7 +89,7 @@ func (w *Writer) selectPriority() (level priority, isDue bool) {
 		return priorityUrgent, true
 	}
 	// A generation that starts between two records delays neither, and sends none again.
-	return level, isDue && (level == priorityRepair || w.uncommittedCount() == 0 && n.tickedAt-w.placedAt >= 2*pingInterval && !n.isOverloaded() && n.GetQueueDelay() == 0 &&
+	return level, isDue && (level == priorityRepair || w.uncommittedCount() == 0 && n.tickedAt-w.placedAt >= 2*pingInterval && !n.isOverloaded() && n.getPermissions().balancesLoad &&
 		!n.congestion.slowCommits.hasLasted(0, n.readClock()))
 }
 

@@ -185,6 +185,8 @@ type Message struct {
 	IsRegionUnfit bool
 	// IsDiskLagging accompanies Health, and reports that one write of the sender's after another is slow.
 	IsDiskLagging bool
+	// CPUState accompanies QueueDelay.
+	CPUState CPUState
 	// HasOwnRecords reports, in TypeListReply, that the sender has records of the generation, and has not got them all from a repair.
 	HasOwnRecords bool
 	// IsReversed is set by the receiver's Environment if the message arrived on a connection that the receiver had opened. It is not encoded.
@@ -227,6 +229,7 @@ func (m *Message) visitFields(f *codec.Fields) {
 	codec.Text(f, 26, &m.ReplyAddress)
 	f.Bool(27, &m.IsRegionUnfit)
 	f.Bool(28, &m.IsDiskLagging)
+	codec.Bounded(f, 33, &m.CPUState, cpuExhausted)
 	f.Bool(35, &m.HasOwnRecords)
 	f.Duration(45, &m.MemberClock, time.Microsecond)
 	codec.Int(f, 46, &m.GrantRequestedAt)

@@ -70,6 +70,8 @@ type Node struct {
 	writerEligibility
 	// stateConfirmedAt is a time such that the states that were watched before it reflect every earlier write to etcd.
 	stateConfirmedAt time.Duration
+	// confirmationDelay is the age that stateConfirmedAt had when it was set.
+	confirmationDelay time.Duration
 	// resumedAt is the end of the last pause. Silence before it says nothing about other nodes.
 	resumedAt time.Duration
 	// pauseEndTimes is newest first.
@@ -79,6 +81,8 @@ type Node struct {
 	commonDelay time.Duration
 	overload    overload
 	saturation  saturation
+	stalls      stallHistory
+	cpuState    CPUState
 	shedding    shedding
 	tickedAt    time.Duration
 	pingedAt    time.Duration
@@ -94,6 +98,8 @@ type Node struct {
 	budget           changeBudget
 	swaps            swapQueue
 	maintenanceIndex int
+	// relocationsPaidAt is when the allowance for the channels that the node has offered to its peers is back.
+	relocationsPaidAt time.Duration
 }
 
 // NewNode returns a node that knows no channel and no peer.
@@ -133,6 +139,7 @@ func (n *Node) Tick() {
 		n.pingPeers()
 		n.updateRegionArbiters()
 		n.adjustSuspensions()
+		n.relocateChannels()
 		n.adoptAbandonedChannels()
 		n.endUnusedWatches()
 		n.expirePeerClocks()
@@ -216,7 +223,9 @@ func (n *Node) ObserveState(channelName string, state State, revision int64) {
 // ConfirmStates reports that, for the channels that were watched before the given uptime, ObserveState has been called
 // with every write that etcd completed before it.
 func (n *Node) ConfirmStates(uptime time.Duration) {
-	n.stateConfirmedAt = max(n.stateConfirmedAt, uptime+clockOffset)
+	if uptime+clockOffset > n.stateConfirmedAt {
+		n.stateConfirmedAt, n.confirmationDelay = uptime+clockOffset, n.environment.Uptime()-uptime
+	}
 }
 
 // CountChannels returns the number of channels that name this node as a store, and how many of them as the writer.
@@ -253,6 +262,7 @@ func (n *Node) channel(name string) *channel {
 
 func (n *Node) send(nodeName string, message *Message) {
 	message.Sender, message.Health, message.QueueDelay, message.IsDiskLagging = n.self, n.health(), n.GetQueueDelay(), n.isDiskLagging()
+	message.CPUState = n.cpuState
 	n.environment.Send(nodeName, message)
 }
 

@@ -42,7 +42,7 @@ func (o *overload) recordDelay(added delay) {
 
 // assessDelays ends the peers' current round trip samples, and updates the overload and commonDelay.
 func (n *Node) assessDelays() {
-	var latestRoundTrips, highRoundTrips []time.Duration
+	var excessRoundTrips, highRoundTrips []time.Duration
 	var longestDelay time.Duration
 	now, o := n.readClock(), &n.overload
 	nodeCount, degradedCount, ineligibleCount := 1, 0, 0
@@ -71,7 +71,7 @@ func (n *Node) assessDelays() {
 			continue
 		}
 		countDisk(p.health, p.load)
-		latestRoundTrips, highRoundTrips = append(latestRoundTrips, p.roundTrip), append(highRoundTrips, max(p.roundTrip, secondHighest))
+		excessRoundTrips, highRoundTrips = append(excessRoundTrips, p.roundTrip-calculateAllowance(p.queueDelay)), append(highRoundTrips, max(p.roundTrip, secondHighest))
 	}
 	o.recentDelays = slices.DeleteFunc(o.recentDelays, func(known delay) bool { return now-known.end > HoldDownPeriod/2 })
 	// A fault affects at most one node, or one zone of three.
@@ -89,8 +89,15 @@ func (n *Node) assessDelays() {
 	}
 	n.updateCommonDelay()
 	// Suspensions, and not a handover of every channel, relieve a node that lacks CPU time.
-	if selectMedian(latestRoundTrips) > delayLimit && n.GetQueueDelay() == 0 || n.stateConfirmedAt != 0 && now-n.stateConfirmedAt >= n.getIsolationTimeout()+calculateAllowance(n.GetQueueDelay()) {
+	allowance := calculateAllowance(n.GetQueueDelay())
+	if selectMedian(excessRoundTrips) > delayLimit+allowance && n.cpuState == cpuSpare {
 		n.isolation.record(now)
+	}
+	// An etcd that confirms late is slow and not lost, and a handover would give it more work.
+	if excess := now - n.stateConfirmedAt - n.getIsolationTimeout() - allowance; n.stateConfirmedAt != 0 && excess >= 0 {
+		if n.lateConfirmationAt = now; excess >= min(2*n.confirmationDelay, HoldDownPeriod) {
+			n.isolation.record(now)
+		}
 	}
 }
 

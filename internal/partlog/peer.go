@@ -40,6 +40,7 @@ type peer struct {
 	probedAt, workedAt time.Duration
 	// queueDelay is the peer's Node.GetQueueDelay.
 	queueDelay       time.Duration
+	cpuState         CPUState
 	isEligibleWriter bool
 	isDiskFull       bool
 	health           Health
@@ -196,7 +197,7 @@ func (n *Node) observeSender(message *Message) {
 		return
 	}
 	p.diskFaults.record(p.health, message, n.readClock())
-	p.health, p.queueDelay = message.Health, message.QueueDelay
+	p.health, p.queueDelay, p.cpuState = message.Health, message.QueueDelay, message.CPUState
 	p.isDisconnected = p.isDisconnected && !n.isDistant(p)
 	if message.Type == TypeProbe && message.Status == StatusOK {
 		p.workedAt = n.readClock()

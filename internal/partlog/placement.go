@@ -8,6 +8,9 @@ import (
 	"vaselka/internal/cluster/topology"
 )
 
+// minLoadDifference is the number of channels, beyond a tenth, by which a peer's load must be lower for a store to move there.
+const minLoadDifference = 8
+
 // Load counts the open generations that name a node.
 type Load struct {
 	StoreCount  int
@@ -111,7 +114,7 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 				option.health = assess(p.member())
 			}
 			// A member keeps the channel unless another peer has clearly less load, so that rebalancing ends.
-			option.cost = 0.9*float64(p.load.StoreCount-1) - 1
+			option.cost = 0.9*float64(p.load.StoreCount-1) - minLoadDifference
 			if p.load.StoreCount > p.capacity {
 				option.excessCount = 1
 			}
@@ -122,6 +125,9 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 			option.cost = float64(p.load.StoreCount) + random*(1+float64(min(len(n.peers), 3*candidateCount))/4)
 			if p.roundTrip-n.commonDelay > suspicionTimeout { // As a member, it would count as failed.
 				option.health, option.canCommit = max(option.health, HealthDegraded), false
+			}
+			if !permissionsByState[p.cpuState].acceptsStores {
+				option.health = max(option.health, HealthDegraded)
 			}
 			if p.countFreeSlots() <= 0 {
 				option.excessCount = 1

@@ -2,7 +2,7 @@ package partlog
 
 import "cmp"
 
-// Reason refines the Cause of a takeover, for metrics and logs. No decision depends on it.
+// Reason refines the Cause of a takeover, for metrics and logs. Only reasonCPU has rules of its own.
 type Reason string
 
 // The reasons of CauseEncoder and CauseAbandoned.

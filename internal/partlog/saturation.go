@@ -1,6 +1,7 @@
 package partlog
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -17,6 +18,8 @@ const (
 	delaySampleCount = 7
 	// stallCount stalls show a lack of CPU time if they cover most of the time since the first. One pause or two do not.
 	stallCount = 3
+	// caughtUpCount timely samples in a row show that the work of the last stall is done. A process that exceeds a quota never has them.
+	caughtUpCount = 3
 	// allowanceFactor is the number of queues in which a request and its answer wait.
 	allowanceFactor = 8
 )
@@ -27,6 +30,8 @@ type saturation struct {
 	// tickCount is the number of ticks since sampledAt.
 	tickCount int
 	sampledAt time.Duration
+	// timelyCount is the number of consecutive samples without a stall or a wait.
+	timelyCount int
 	// stalls are the last periods in which the process did not run, newest first.
 	stalls [stallCount]delay
 	// delay is the time that work waits at this node: the median of samples, or what the stalls cause.
@@ -36,8 +41,10 @@ type saturation struct {
 	periodStartAt time.Duration
 	// busyAt is the last time at which delay was at least busyDelay. Since busySince, that has recurred within each ProgressTimeout.
 	busyAt, busySince time.Duration
-	// saturatedSince is when delay reached SaturatedDelay, or 0 if it has been below half of that since.
+	// saturatedSince is when delay reached SaturatedDelay, or 0 if it has been below half of that or the node has caught up since.
 	saturatedSince time.Duration
+	// priorStall is the stall that was expected at saturatedSince.
+	priorStall time.Duration
 	// saturatedUntil is the time of the newest sample or stall that has shown SaturatedDelay.
 	saturatedUntil time.Duration
 }
@@ -52,6 +59,10 @@ func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
 		copy(s.stalls[1:], s.stalls[:])
 		s.stalls[0] = delay{now - taskDelay - timerDelay, now - taskDelay}
 	}
+	if s.timelyCount++; max(timerDelay/2, taskDelay) >= busyDelay {
+		s.timelyCount = 0
+	}
+	n.stalls.record(timerDelay, now)
 	sorted := s.samples
 	median := selectMedian(sorted[:])
 	s.delay = max(median, s.calculateStallDelay(now-taskDelay))
@@ -69,11 +80,12 @@ func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
 	} else if now-s.busyAt > max(s.busyAt-s.busySince, pingInterval) {
 		s.peakDelays = [2]time.Duration{} // A burst must not slow a failover for longer than it has lasted.
 	}
-	if s.delay < SaturatedDelay/2 {
+	if s.delay < SaturatedDelay/2 || s.timelyCount >= caughtUpCount && median < SaturatedDelay/2 && !n.isSaturated() {
 		s.saturatedSince = 0
 	} else if s.delay >= SaturatedDelay && s.saturatedSince == 0 {
-		s.saturatedSince = now
+		s.saturatedSince, s.priorStall = now, n.stalls.expected
 	}
+	n.updateCPUState()
 	n.updateCommonDelay()
 }
 
@@ -104,9 +116,12 @@ func (s *saturation) calculateStallDelay(now time.Duration) time.Duration {
 	return typical / 2
 }
 
-// GetQueueDelay returns the highest queue delay of the last seconds, or 0 if the node has had spare CPU time throughout. A node that
+// GetQueueDelay returns the delay from which others derive their timeouts for this node: GetLoadDelay, or that of its stalls.
+func (n *Node) GetQueueDelay() time.Duration { return max(n.GetLoadDelay(), n.stalls.calculateDelay()) }
+
+// GetLoadDelay returns the highest queue delay of the last seconds, or 0 if the node has had spare CPU time throughout. A node that
 // has suspended a channel has none.
-func (n *Node) GetQueueDelay() time.Duration {
+func (n *Node) GetLoadDelay() time.Duration {
 	delay := slices.Max(n.saturation.peakDelays[:])
 	if n.shedding.suspendedCount > 0 {
 		return max(delay, busyDelay)
@@ -114,14 +129,10 @@ func (n *Node) GetQueueDelay() time.Duration {
 	return delay
 }
 
-// hasSpareCPU reports whether the node may do work that no viewer waits for.
-func (n *Node) hasSpareCPU() bool {
-	return n.readClock()-n.saturation.busyAt > pingInterval && n.shedding.suspendedCount == 0
-}
-
+// isSaturated reports that the delay is no burst, and ends only if the node has fewer channels.
 func (n *Node) isSaturated() bool {
 	s := &n.saturation
-	if s.delay < SaturatedDelay {
+	if s.delay < SaturatedDelay || s.saturatedSince == 0 {
 		return false
 	}
 	// A burst drains by itself within failureTimeout, unless it is so long that the channels have stopped already. That of a
@@ -129,6 +140,9 @@ func (n *Node) isSaturated() bool {
 	now, burstDuration := n.readClock(), max(failureTimeout/(s.delay/SaturatedDelay), pingInterval)
 	if now-n.shedding.recoveredAt < ProgressTimeout {
 		burstDuration = ProgressTimeout
+	}
+	if n.shedding.suspendedCount == 0 { // So does the backlog of a stall, which others can interrupt.
+		burstDuration += stallCount * s.priorStall
 	}
 	return s.saturatedUntil-s.saturatedSince >= burstDuration // The delay of stalls outlasts the last one.
 }
@@ -145,12 +159,12 @@ func (n *Node) updateCommonDelay() {
 
 // getRetryInterval returns the period of probes and of other repeated requests. It grows with the node's queues, which they lengthen.
 func (n *Node) getRetryInterval() time.Duration {
-	return min(probeInterval+calculateAllowance(n.GetQueueDelay()), failureTimeout)
+	return min(probeInterval+calculateAllowance(n.GetLoadDelay()), failureTimeout)
 }
 
 // calculatePostponement returns the time by which a node without spare CPU time delays its housekeeping.
 func (n *Node) calculatePostponement() time.Duration {
-	if n.hasSpareCPU() {
+	if n.getPermissions().copiesRecords {
 		return 0
 	}
 	return HoldDownPeriod / 2
@@ -210,13 +224,21 @@ func (w *Writer) measureQuorumSilence() time.Duration {
 	return silence
 }
 
-// getQueueDelay returns the highest queue delay among the writer's members.
+// getQueueDelay returns the highest queue delay among the members that a commit needs.
 func (w *Writer) getQueueDelay() time.Duration {
-	delay := w.node.GetQueueDelay()
-	for _, f := range w.followers {
-		if p := w.node.peersByName[f.Name]; p != nil && w.node.isSlowButAlive(p) {
-			delay = max(delay, p.queueDelay)
+	const maxDelay = uint64(math.MaxInt64)
+	return max(w.node.GetQueueDelay(), time.Duration(maxDelay-w.selectQuorumValue(func(f *follower) uint64 {
+		if p := w.node.peersByName[f.Name]; w.node.isSlowButAlive(p) {
+			return maxDelay - uint64(p.queueDelay)
 		}
-	}
-	return delay
+		return maxDelay
+	})))
+}
+
+// lacksCPU reports whether this node or a member that keeps answering has no spare CPU time.
+func (w *Writer) lacksCPU() bool {
+	return w.node.cpuState != cpuSpare || slices.ContainsFunc(w.followers, func(f *follower) bool {
+		p := w.node.peersByName[f.Name]
+		return w.node.isSlowButAlive(p) && p.cpuState != cpuSpare
+	})
 }

@@ -22,8 +22,6 @@ const (
 	minResumedShare, maxResumedShare     = 0.01, 0.1
 	// marginShare of the channels that have saturated the node stay suspended, for at most maxMarginDuration.
 	marginShare, maxMarginDuration = 0.05, 30 * time.Second
-	// offeredShare of a node's writers is offered to its peers in one step. It is small, because the node learns their loads late.
-	offeredShare = 0.02
 	// minRunningCount channels cost too little to be the cause of an overload.
 	minRunningCount = 4
 	// suspendedProbeInterval is below adoptionDelay.
@@ -92,21 +90,12 @@ type shedding struct {
 
 // isWaitingForCPU reports that a request for the channel's writer is postponed on purpose.
 func (c *channel) isWaitingForCPU() bool {
-	return c.writer != nil && c.writer.isSuspended || c.takeover != nil && c.takeover.isQueued && c.node.GetQueueDelay() > 0
+	return c.writer != nil && c.writer.isSuspended || c.takeover != nil && c.takeover.isQueued && c.node.cpuState != cpuSpare
 }
 
 // adjustSuspensions runs once per pingInterval.
 func (n *Node) adjustSuspensions() {
 	now, s, delay := n.readClock(), &n.shedding, n.saturation.delay
-	isStarvedAlone := n.isStarvedAlone()
-	if isStarvedAlone {
-		running, suspended := n.rankWriters()
-		// Running channels move too, the most watched first, because a host can withhold CPU time whatever the node's load.
-		if n.hasRecurringDelay() {
-			suspended = append(running, suspended...)
-		}
-		n.offerChannels(suspended, maxSuspendedShare)
-	}
 	if s.suspendedCount == 0 && !n.isSaturated() {
 		return
 	}
@@ -146,35 +135,6 @@ func (n *Node) adjustSuspensions() {
 			setSuspended(suspended[:1], false)
 		}
 	}
-	// The peers' loads must be recent, and must reflect a shortage that began at the same time as this node's.
-	if !isStarvedAlone && delay < failureTimeout && now-s.firstSuspendedAt >= ProgressTimeout {
-		n.offerChannels(slices.DeleteFunc(suspended, func(c *channel) bool { return !c.writer.isSuspended }), offeredShare)
-	}
-}
-
-// hasRecurringDelay reports a queue delay that has lasted long enough for the peers' reports to show whether they share it.
-func (n *Node) hasRecurringDelay() bool {
-	s := &n.saturation
-	return n.GetQueueDelay() >= SaturatedDelay && n.readClock()-s.busyAt <= pingInterval && s.busyAt-s.busySince >= sheddingInterval+s.delay
-}
-
-// isStarvedAlone reports that the node lacks CPU time for its channels, while most of its peers have had spare CPU time since that began.
-// Moving its channels then adds to no overload. The takeovers of a failover load the nodes unevenly, but end by themselves.
-func (n *Node) isStarvedAlone() bool {
-	now, s := n.readClock(), &n.saturation
-	hasSuspensions := n.shedding.suspendedCount > 0 && now-n.shedding.firstSuspendedAt >= sheddingInterval
-	if !hasSuspensions && !n.hasRecurringDelay() || now-n.shedding.recoveredAt < ProgressTimeout {
-		return false
-	}
-	peerCount, idleCount := 0, 0
-	for _, p := range n.peers {
-		if p.isMonitored {
-			if peerCount++; n.isResponsive(p) && p.isEligibleWriter && p.answeredUpTo > s.busySince+pingInterval {
-				idleCount++
-			}
-		}
-	}
-	return 2*idleCount > peerCount
 }
 
 func calculateShare(share float64, count int) int { return int(math.Ceil(share * float64(count))) }
@@ -218,6 +178,7 @@ func (w *Writer) setSuspended(isSuspended bool) {
 	} else {
 		w.node.shedding.suspendedCount--
 	}
+	w.node.updateCPUState()
 	w.node.observer.OnWriterSuspended(w, isSuspended)
 }
 
@@ -226,21 +187,6 @@ func (w *Writer) mayOmitRound() bool {
 	interval := suspendedProbeInterval - time.Duration(w.channel.seed%uint64(pingInterval)) // The channels' probes must not form a burst.
 	return w.isSuspended && w.node.readClock()-w.probedAt < interval &&
 		!slices.ContainsFunc(w.followers, func(f *follower) bool { return f.confirmed.Round < w.round })
-}
-
-// offerChannels offers the first of channels, up to share of the node's writers, to the monitored peers that have spare CPU time, such as those of a zone that
-// has returned. A peer that has not loaded a channel's state takes the next offer.
-func (n *Node) offerChannels(channels []*channel, share float64) {
-	idle := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool {
-		// The numbers of writers say nothing about CPU time, since this node may have less of it than its peers.
-		isFull := p.load.WriterCount >= n.load.WriterCount && p.load.WriterCount*copyCount >= p.capacity
-		return !p.isRegistered || !p.isMonitored || !n.isResponsive(p) || p.health != HealthGood || p.queueDelay > 0 || isFull
-	})
-	for _, c := range channels[:min(len(channels), 2*len(idle), calculateShare(share, n.load.WriterCount))] {
-		if w := c.writer; c.takeover == nil && !c.state.IsClosing && n.areStatesFresh() {
-			n.send(idle[c.seed%uint64(len(idle))].Name, &Message{Type: TypeHandover, Reason: reasonCPU, Key: w.key, ViewerCount: c.roundViewerCount()})
-		}
-	}
 }
 
 // CountSuspendedChannels returns the number of this node's writers that take no frames for lack of CPU time.

@@ -178,7 +178,7 @@ func (t *takeover) startBroadcast() {
 		}
 		t.isAdmitted = true
 	}
-	if t.isQueued = t.node.shedding.suspendedCount > 0 || t.node.saturation.saturatedSince != 0; !t.isQueued {
+	if t.isQueued = !t.node.getPermissions().startsBroadcasts; !t.isQueued {
 		t.openGeneration(t.channel.state, true)
 	}
 }

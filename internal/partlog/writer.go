@@ -100,6 +100,8 @@ type Writer struct {
 	placedAt time.Duration
 	// viewedAt is when a barrier last reported a viewer.
 	viewedAt time.Duration
+	// relocatedAt is when the writer started, if its predecessor lacked CPU time. offeredAt is when it last paid for such a handover itself.
+	relocatedAt, offeredAt time.Duration
 }
 
 type queuedRecord struct {

@@ -78,7 +78,7 @@ func (o observer) OnCommitted(log *partlog.Writer, record *media.Record, latency
 	writer := o.writers[log]
 	writer.unrecordedEvents.Store(new(record.Events))
 	writer.canDeferAppends.Store(log.CanDeferAppends())
-	writer.isUrgent.Store(log.HasViewers() && o.node.GetQueueDelay() == 0)
+	writer.isUrgent.Store(log.HasViewers() && o.node.GetLoadDelay() == 0)
 	o.updateSuccessor(writer)
 	writer.committed <- &record.Header // Append has reserved the space.
 	writer.uncommittedCount.Add(-1)

@@ -33,6 +33,7 @@ type metrics struct {
 	writtenChannels    prometheus.Gauge
 	suspendedChannels  prometheus.Gauge
 	queueSeconds       prometheus.Histogram
+	stallSeconds       prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -95,6 +96,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		queueSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "vaselka_log_queue_seconds", Help: "Time for which a sampled task waited for a processor and for the log's loop.", Buckets: buckets,
+		}),
+		stallSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "vaselka_log_stall_seconds", Help: "Periods of 20 ms or more in which the process did not run.", Buckets: buckets,
 		}),
 		writtenChannels: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "vaselka_log_written_channels", Help: "Channels of which this node is the writer.",

@@ -20,8 +20,12 @@ func (s *Service) sampleQueueDelay(ctx context.Context) {
 			s.run(func() {
 				delay := time.Since(startedAt)
 				s.metrics.queueSeconds.Observe(delay.Seconds())
+				if timerDelay >= partlog.TickInterval {
+					s.metrics.stallSeconds.Observe(timerDelay.Seconds())
+				}
 				s.node.ObserveQueueDelay(timerDelay, delay)
 				s.queueDelay.publish(s.node.GetQueueDelay())
+				s.lacksCPU.Store(s.node.GetLoadDelay() >= partlog.SaturatedDelay)
 			})
 		}()
 	}
@@ -64,8 +68,4 @@ func (s *Service) WatchQueueDelay(onChange func(time.Duration)) (cancel func()) 
 }
 
 // LacksCPU reports whether work has lately waited long enough in this node's queues to delay connections and frames.
-func (s *Service) LacksCPU() bool {
-	s.queueDelay.mutex.Lock()
-	defer s.queueDelay.mutex.Unlock()
-	return s.queueDelay.delay >= partlog.SaturatedDelay
-}
+func (s *Service) LacksCPU() bool { return s.lacksCPU.Load() }

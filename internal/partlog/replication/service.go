@@ -73,6 +73,7 @@ type Service struct {
 	loop
 	writerTasks   writerQueue
 	queueDelay    queueDelayWatchers
+	lacksCPU      atomic.Bool
 	stopped       chan struct{}
 	watchedStates *metadata.Selection[partlog.State]
 	// fitRegions is the loop's last result of partlog.Node.ListFitRegions.

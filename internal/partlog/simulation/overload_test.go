@@ -44,6 +44,8 @@ type show struct {
 	// confirmedCapture is the capture time of the newest part that a timely barrier has confirmed.
 	confirmedCapture time.Duration
 	isSuspended      bool
+	// relay is nil unless the show has a child that probes other origins.
+	relay *relay
 }
 
 type loadedWorld struct {
@@ -56,17 +58,24 @@ type loadedWorld struct {
 
 func startLoadedWorld(seed uint64, measuresQueueDelay bool) *loadedWorld {
 	w := &loadedWorld{world: newWorld(seed)}
+	w.measuresQueueDelay = measuresQueueDelay
+	w.startShows(maxHostCount, 20+w.random.IntN(10))
+	return w
+}
+
+// startShows replaces the world's hosts and channels, and runs it until every show plays.
+func (w *loadedWorld) startShows(hostCount, showsPerHost int) {
 	w.latency, w.faultsEndedAt, w.locatorCount, w.hosts, w.channels = time.Millisecond, 1, maxHostCount, nil, nil
-	w.hasSteadyWorkload, w.measuresQueueDelay = true, measuresQueueDelay
-	for index := range maxHostCount {
+	w.hasSteadyWorkload = true
+	for index := range hostCount {
 		w.hosts = append(w.hosts, &host{world: w.world, index: index, capacity: 1000, coreCount: 1, fileSystem: storetest.NewFileSystem(), identity: topology.Node{
 			Name: fmt.Sprint("origin-", index), Machine: fmt.Sprint("machine-", index), Zone: fmt.Sprint("zone-", index%3),
 		}})
 	}
-	for index := range maxHostCount * (20 + w.random.IntN(10)) {
+	for index := range hostCount * showsPerHost {
 		c := newChannel(w.world, fmt.Sprint("channel-", index))
 		c.skipsSequences = false
-		s := &show{channel: c, viewerCount: 1000 / (index + 1), target: index % maxHostCount, captureTimes: map[media.Position]time.Duration{}}
+		s := &show{channel: c, viewerCount: 1000 / (index + 1), target: index % hostCount, captureTimes: map[media.Position]time.Duration{}}
 		w.channels, w.shows = append(w.channels, c), append(w.shows, s)
 		w.schedule(time.Second+w.drawDuration(time.Millisecond, time.Second), func() {
 			s.connect()
@@ -79,8 +88,7 @@ func startLoadedWorld(seed uint64, measuresQueueDelay bool) *loadedWorld {
 	w.runUntil(3 * time.Second)
 	usedTime := w.sumUsedTime()
 	w.runUntil(4 * time.Second)
-	w.neededCores = (w.sumUsedTime() - usedTime).Seconds() / maxHostCount
-	return w
+	w.neededCores = (w.sumUsedTime() - usedTime).Seconds() / float64(hostCount)
 }
 
 func (w *loadedWorld) sumUsedTime() (sum time.Duration) {
@@ -119,6 +127,11 @@ func (w *loadedWorld) measurePlayingShare(shows []*show, duration time.Duration)
 
 func (s *show) isPlaying() bool { return s.world.now-s.confirmedCapture < maxPlayingDelay }
 
+func (s *show) drawOtherHost(index int) int {
+	hostCount := len(s.world.hosts)
+	return (index + 1 + s.world.random.IntN(hostCount-1)) % hostCount
+}
+
 func (s *show) run() {
 	w := s.world
 	w.schedule(media.PartTarget, s.run)
@@ -132,7 +145,7 @@ func (s *show) run() {
 		if w.now-s.heardAt > s.timeout && b == nil {
 			s.timeout = min(2*s.timeout, maxEncoderTimeout)
 		}
-		s.target = (s.target + 1 + s.world.random.IntN(maxHostCount-1)) % maxHostCount
+		s.target = s.drawOtherHost(s.target)
 		s.connect()
 	default:
 		s.sendPart(p)
@@ -197,7 +210,7 @@ func (s *show) acquireWriter(p *process, attempt int) {
 		case errors.Is(err, partlog.ErrOverloaded), errors.Is(err, partlog.ErrPending):
 			p.executeAfter(0, func() { s.acquireWriter(p, attempt) })
 		default:
-			s.target = (s.target + 1 + s.world.random.IntN(maxHostCount-1)) % maxHostCount
+			s.target = s.drawOtherHost(s.target)
 			s.connect()
 		}
 	})
@@ -217,6 +230,7 @@ func (s *show) startBarrier() {
 		p.node.Confirm(s.name, func(result partlog.Confirmation) {
 			p.charge(sendCost)
 			check(result)
+			s.relay.observeBarrier(startedAt, result)
 			if s.isSuspended = result.IsSuspended; result.Status == partlog.BarrierConfirmed && w.now-startedAt < 600*time.Millisecond {
 				s.confirmedCapture = max(s.confirmedCapture, s.captureTimes[result.Position])
 			}

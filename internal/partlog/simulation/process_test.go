@@ -98,7 +98,7 @@ func (h *host) start() {
 	})
 	w.printEvent("%s starts", h.identity.Name)
 	if p.processor.coreCount = h.coreCount; w.measuresQueueDelay {
-		p.sampleQueueDelay()
+		p.sampleQueueDelay(0)
 	}
 	p.repeat(partlog.TickInterval, p.node.Tick)
 	p.repeat(time.Second, func() {

@@ -23,6 +23,8 @@ type processor struct {
 	urgentTasks, tasks []func()
 	isBusy             bool
 	usedTime           time.Duration
+	// stalledUntil is the end of a period in which the host runs no task and no timer.
+	stalledUntil time.Duration
 }
 
 func (p *process) charge(cost time.Duration) { p.processor.usedTime += cost }
@@ -42,6 +44,10 @@ func (p *process) runNextTask() {
 	if cpu.isBusy = len(*queue) > 0 && p.isRunning(); !cpu.isBusy {
 		return
 	}
+	if remaining := cpu.stalledUntil - p.world.now; remaining > 0 {
+		p.world.schedule(remaining, p.runNextTask)
+		return
+	}
 	run, usedTime := (*queue)[0], cpu.usedTime
 	*queue = (*queue)[1:]
 	p.charge(taskCost)
@@ -57,10 +63,15 @@ func (p *process) executeFirst(run func()) {
 	}
 }
 
-// sampleQueueDelay does what package replication does.
-func (p *process) sampleQueueDelay() {
-	if postedAt := p.world.now; p.isRunning() {
-		p.execute(func() { p.node.ObserveQueueDelay(0, p.world.now-postedAt) })
-		p.world.schedule(partlog.TickInterval, p.sampleQueueDelay)
+// sampleQueueDelay does what package replication does, for a timer that has fired timerDelay late.
+func (p *process) sampleQueueDelay(timerDelay time.Duration) {
+	w, postedAt := p.world, p.world.now
+	switch remaining := p.processor.stalledUntil - w.now; {
+	case !p.isRunning():
+	case remaining > 0:
+		w.schedule(remaining, func() { p.sampleQueueDelay(timerDelay + remaining) })
+	default:
+		p.execute(func() { p.node.ObserveQueueDelay(timerDelay, w.now-postedAt) })
+		w.schedule(partlog.TickInterval, func() { p.sampleQueueDelay(0) })
 	}
 }

@@ -205,7 +205,7 @@ func (p *process) OnHistoryLoaded(writer *partlog.Writer, records []*media.Recor
 
 func (p *process) OnWriterStalled(writer *partlog.Writer) { p.writers[writer].isStalled = true }
 
-const suspendedOutcome = "suspension"
+const suspendedOutcome, reasonOutcomePrefix = "suspension", "reason: "
 
 func (p *process) OnWriterSuspended(writer *partlog.Writer, isSuspended bool) {
 	if p.writers[writer].isSuspended = isSuspended; isSuspended {
@@ -219,6 +219,7 @@ func (p *process) OnWriterStopped(writer *partlog.Writer, reason error) {
 	delete(p.writers, writer)
 }
 
-func (p *process) OnGenerationOpened(_ string, _ partlog.State, cause partlog.Cause, _ partlog.Reason, _ partlog.TakeoverTiming) {
+func (p *process) OnGenerationOpened(_ string, _ partlog.State, cause partlog.Cause, reason partlog.Reason, _ partlog.TakeoverTiming) {
+	p.world.outcomes[reasonOutcomePrefix+string(cause)+"_"+string(reason)]++
 	p.world.outcomes["takeover: "+string(cause)]++
 }
