@@ -185,7 +185,8 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 		c.node.environment.RequestStateConfirmation()
 		return false
 	case c.node.isNewlyPartitioned() && !c.node.isEvacuating(): // It can neither forward nor take over, and the encoder's next origin may reach a working writer.
-		request.done(nil, fmt.Errorf("%w: origin %q reaches no other origin", ErrUnavailable, c.node.self.Name))
+		c.node.environment.RequestStateConfirmation()
+		request.done(nil, fmt.Errorf("%w: origin %q reaches no origin in another zone", ErrUnavailable, c.node.self.Name))
 	default:
 		return false
 	}

@@ -59,11 +59,29 @@ func (n *Node) isSuspected(p *peer) bool {
 	return p.isDisconnected || p.unansweredSince != 0 && n.measureSilence(p.unansweredSince) > suspicionTimeout && !n.isSlowButAlive(p)
 }
 
-// isNewlyPartitioned reports whether all monitored peers are suspected, and one has become silent within ProgressTimeout without
-// closing its connection. For that long, the states count as fresh even if etcd is unreachable too.
+// isNewlyPartitioned reports whether this node, alone or with its zone, has lost all other monitored peers, of which one has become silent
+// within ProgressTimeout without closing its connection. For that long, the states count as fresh even if etcd is unreachable too.
 func (n *Node) isNewlyPartitioned() bool {
-	return !slices.ContainsFunc(n.peers, func(p *peer) bool { return p.isMonitored && !n.isSuspected(p) }) && !n.isOverloaded() &&
-		slices.ContainsFunc(n.peers, func(p *peer) bool { return !p.isDisconnected && n.readClock()-p.answeredAt < ProgressTimeout })
+	var lostAt time.Duration
+	reachesOwnZone := false
+	for _, p := range n.peers {
+		switch {
+		case !p.isMonitored || p.isDisconnected:
+		case n.isSuspected(p):
+			lostAt = max(lostAt, p.answeredAt)
+		case p.Zone != n.config.Self.Zone:
+			return false
+		default:
+			reachesOwnZone = true
+		}
+	}
+	// A zone that has lost only the others, or only some of its own origins, still has answers from etcd.
+	isZoneWorking := reachesOwnZone && (n.stateConfirmedAt > lostAt+pingInterval || !n.hasLostOtherZone())
+	return lostAt != 0 && n.readClock()-lostAt < ProgressTimeout && !isZoneWorking && !n.isOverloaded()
+}
+
+func (n *Node) hasLostOtherZone() bool {
+	return slices.ContainsFunc(n.peers, func(p *peer) bool { return p.isMonitored && p.Zone != n.config.Self.Zone && !p.isDisconnected })
 }
 
 // SetOrigins passes the registered origins.
