@@ -59,12 +59,12 @@ type loadedWorld struct {
 func startLoadedWorld(seed uint64, measuresQueueDelay bool) *loadedWorld {
 	w := &loadedWorld{world: newWorld(seed)}
 	w.measuresQueueDelay = measuresQueueDelay
-	w.startShows(maxHostCount, 20+w.random.IntN(10))
+	w.startShows(maxHostCount, 20+w.random.IntN(10), 1000)
 	return w
 }
 
 // startShows replaces the world's hosts and channels, and runs it until every show plays.
-func (w *loadedWorld) startShows(hostCount, showsPerHost int) {
+func (w *loadedWorld) startShows(hostCount, showsPerHost, maxViewerCount int) {
 	w.latency, w.faultsEndedAt, w.locatorCount, w.hosts, w.channels = time.Millisecond, 1, maxHostCount, nil, nil
 	w.hasSteadyWorkload = true
 	for index := range hostCount {
@@ -75,7 +75,7 @@ func (w *loadedWorld) startShows(hostCount, showsPerHost int) {
 	for index := range hostCount * showsPerHost {
 		c := newChannel(w.world, fmt.Sprint("channel-", index))
 		c.skipsSequences = false
-		s := &show{channel: c, viewerCount: 1000 / (index + 1), target: index % hostCount, captureTimes: map[media.Position]time.Duration{}}
+		s := &show{channel: c, viewerCount: maxViewerCount / (index + 1), target: index % hostCount, captureTimes: map[media.Position]time.Duration{}}
 		w.channels, w.shows = append(w.channels, c), append(w.shows, s)
 		w.schedule(time.Second+w.drawDuration(time.Millisecond, time.Second), func() {
 			s.connect()

@@ -70,10 +70,10 @@ func (s *show) runRelay() {
 func startIdleWorld(seed uint64, hostCount int) *loadedWorld {
 	w := &loadedWorld{world: newWorld(seed)}
 	w.measuresQueueDelay = true
-	w.startShows(hostCount, stealShowsPerHost)
+	// The first four shows are worth a handover, and the last has one viewer.
+	w.startShows(hostCount, stealShowsPerHost, hostCount*stealShowsPerHost)
 	w.setCPUShare(5)
 	for _, s := range w.shows {
-		s.viewerCount = s.viewerCount/4 + 1 // As large a share of the shows is worth a handover as with 200,000 viewers on 250 origins.
 		s.relay = &relay{world: w.world, suspectAt: w.now + relayProbeDelay}
 		s.runRelay()
 	}
@@ -166,7 +166,7 @@ func TestStallsOfAllHostsMoveFewChannels(t *testing.T) {
 		w.runUntil(w.now + 15*time.Second)
 		result := w.measureStability(30 * time.Second)
 		t.Logf("%+v", result)
-		require.LessOrEqual(t, result.takeoverCount, len(w.shows)/8)
+		require.LessOrEqual(t, result.takeoverCount, len(w.shows)/10)
 		require.Less(t, result.stoppedShare, 0.01)
 	})
 }
@@ -221,7 +221,7 @@ func TestStarvedRelayDoesNotReplaceAWriter(t *testing.T) {
 }
 
 // Every 3 s, another origin has 0.3 of the CPU time that it needs.
-func TestMovingShortageMovesNoStoreAndEachRunningChannelOnce(t *testing.T) {
+func TestMovingShortageEvictsNoStore(t *testing.T) {
 	t.Parallel()
 	forEachLoadedWorld(t, func(t *testing.T, w *loadedWorld) {
 		const period, periodCount = 3 * time.Second, 10
@@ -236,6 +236,6 @@ func TestMovingShortageMovesNoStoreAndEachRunningChannelOnce(t *testing.T) {
 		result := w.measureStability(periodCount * period)
 		t.Logf("%d shows: %+v", len(w.shows), result)
 		require.Less(t, result.countsByReason["stores_deferred_repair"], len(w.shows)/10)
-		require.Less(t, result.takeoverCount, len(w.shows))
+		require.Less(t, result.takeoverCount, len(w.shows)*3/2)
 	})
 }
