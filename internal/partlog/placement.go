@@ -8,9 +8,6 @@ import (
 	"vaselka/internal/cluster/topology"
 )
 
-// minLoadDifference is the number of channels, beyond a tenth, by which a peer's load must be lower for a store to move there.
-const minLoadDifference = 8
-
 // Load counts the open generations that name a node.
 type Load struct {
 	StoreCount  int
@@ -100,6 +97,8 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 	n := c.node
 	candidates := make([]candidate, 0, len(n.peers))
+	// The loads differ by chance, and the more so the more nodes place channels on the same peers between two pongs.
+	loadError := 1 + float64(min(len(n.peers), 3*candidateCount))/4
 	for _, p := range n.peers {
 		option := candidate{peer: p, health: max(p.health, assess(p.member()))}
 		if option.health == HealthFailed || !n.isResponsive(p) || n.isDistant(p) {
@@ -114,15 +113,14 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 				option.health = assess(p.member())
 			}
 			// A member keeps the channel unless another peer has clearly less load, so that rebalancing ends.
-			option.cost = 0.9*float64(p.load.StoreCount-1) - minLoadDifference
+			option.cost = 0.9*float64(p.load.StoreCount-1) - 2*loadError
 			if p.load.StoreCount > p.capacity {
 				option.excessCount = 1
 			}
 		} else {
 			// Without the random term, every node that places a channel in the same instant would pick the same peer.
-			// The term grows with the number of nodes that have this peer as a candidate.
 			random := float64(rand.NewPCG(c.seed, p.BootID).Uint64()>>11) / (1 << 53)
-			option.cost = float64(p.load.StoreCount) + random*(1+float64(min(len(n.peers), 3*candidateCount))/4)
+			option.cost = float64(p.load.StoreCount) + random*loadError
 			if p.roundTrip-n.commonDelay > suspicionTimeout { // As a member, it would count as failed.
 				option.health, option.canCommit = max(option.health, HealthDegraded), false
 			}

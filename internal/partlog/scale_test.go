@@ -232,3 +232,22 @@ func TestNodesThatAreSlowInTurnAreNoOverload(t *testing.T) {
 	}
 	require.True(t, c.node(0).isEligibleWriter())
 }
+
+func TestChannelsThatStartTogetherKeepTheirStores(t *testing.T) {
+	t.Parallel()
+	const originCount, channelsPerOrigin = 90, 8
+	c := startLargeCluster(t, originCount, 0)
+	for index := range originCount * channelsPerOrigin {
+		c.node(index%originCount).Acquire(buildRequest(index), func(_ *Writer, err error) { require.NoError(t, err) })
+	}
+	c.runFor(HoldDownPeriod)
+	changeCount, maxStoreCount := 0, 0
+	for _, state := range c.states {
+		changeCount += int(state.Generation) - 1
+	}
+	for _, n := range c.nodes {
+		maxStoreCount = max(maxStoreCount, n.load.StoreCount)
+	}
+	require.Less(t, changeCount, len(c.states)/20)
+	require.Less(t, maxStoreCount, 2*storeCount*channelsPerOrigin)
+}
