@@ -87,7 +87,7 @@ func (t *tree) addBarrierWaiters(now time.Duration, child link, request message)
 			t.setTimer(state, now)
 		} else {
 			state.lastEdgeBarrierAt = now
-			t.setTimer(state, max(now, t.schedule.nextForwardingAt))
+			t.setTimer(state, t.schedule.findForwardingTime(now))
 		}
 	}
 }

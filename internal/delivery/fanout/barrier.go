@@ -20,6 +20,8 @@ const (
 	// forwardingInterval is the least time between the barriers that a relay sends for its children, which bounds
 	// the load on an origin whatever the number of edges.
 	forwardingInterval = 50 * time.Millisecond
+	// relayPhase delays a relay's periodic barrier, so that it also answers those of its edges.
+	relayPhase = 10 * time.Millisecond
 	// barrierTimeout is how long a relay holds a child's barrier. The child has sent newer ones by then.
 	barrierTimeout = time.Second
 	// maxCheckpointCount bounds the passed barriers that wait for the window. The oldest is dropped.
@@ -31,13 +33,30 @@ const (
 
 // barrierSchedule aligns the barriers of all channels, so that each parent receives one batch.
 type barrierSchedule struct {
-	nextPeriodicAt, nextForwardingAt, nextStandbyAt time.Duration
+	lastPeriodicAt, nextPeriodicAt, nextForwardingAt, nextStandbyAt time.Duration
 	// nextFlushAt applies while the tree has unsent answers.
 	nextFlushAt time.Duration
 }
 
 func (s *barrierSchedule) getIsolationTime() time.Duration {
-	return s.nextPeriodicAt - barrierInterval + isolationDelay
+	return s.lastPeriodicAt + isolationDelay
+}
+
+// findNextPeriod returns the time of the next periodic barrier. Barriers that reach an origin together share their rounds and system calls.
+func (t *tree) findNextPeriod(now time.Duration) time.Duration {
+	var phase time.Duration
+	if t.self.Role == topology.RoleRelay {
+		phase = relayPhase
+	}
+	return (now - phase).Truncate(barrierInterval) + barrierInterval + phase
+}
+
+// findForwardingTime returns when a relay sends a barrier for a child's that has just arrived.
+func (s *barrierSchedule) findForwardingTime(now time.Duration) time.Duration {
+	if s.nextPeriodicAt-now <= relayPhase {
+		return s.nextPeriodicAt
+	}
+	return max(now, s.nextForwardingAt)
 }
 
 // findNextMultiple returns the first time after now that is a multiple of interval before the next periodic barrier.
@@ -131,11 +150,11 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDu
 func (t *tree) scheduleOwnBarriers(now time.Duration, state *channel, isPeriodicDue bool) (isDue bool) {
 	route := &state.route
 	if state.isSuspended {
-		return isPeriodicDue && now-state.lastBarrierAt >= suspendedBarrierInterval
+		return isPeriodicDue && now-state.lastBarrierAt >= suspendedBarrierInterval-barrierInterval/2
 	}
 	// Each barrier costs a busy writer a round with its stores. While they are too late to be of use, the least watched channels queue the fewest.
 	if now < route.excusedUntil && state.isTooLate(now) && route.answeredStart < state.lastBarrierAt {
-		return isPeriodicDue && now-state.lastBarrierAt >= state.getLateBarrierInterval()
+		return isPeriodicDue && now-state.lastBarrierAt >= state.getLateBarrierInterval()-barrierInterval/2
 	}
 	isDue = isPeriodicDue || route.parent != nil && route.parent.isolatedAt == now
 	// More barriers would add to the load of an origin that lacks CPU time.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vaselka/internal/media"
@@ -19,9 +20,15 @@ const joinTimeout = 5 * time.Second
 type childLink struct {
 	connections *bundle
 	node        *Node
+	// nearConn is the link's connection once the child has announced a heartbeat interval.
+	nearConn atomic.Pointer[wire.Conn]
 }
 
 func (l *childLink) send(sent message) {
+	if conn := l.nearConn.Load(); conn != nil && sent.messageType == typeBarrierResult {
+		sent.heartbeatInterval = selectHeartbeatInterval(sent.results)
+		conn.SetHeartbeatInterval(sent.heartbeatInterval)
+	}
 	encoded := encodedMessage{messageType: sent.messageType, body: sent.encode()}
 	if len(encoded.body) > 1 {
 		encoded.bufferSize = len(sent.records[0].Payload)
@@ -57,10 +64,15 @@ func (n *Node) serveChild(conn *wire.Conn) {
 	child := &childLink{connections: newBundle(conn), node: n}
 	handle := func(received wire.Message) error {
 		decoded, err := decodeMessage(received)
-		if err == nil {
-			n.handleChildMessage(child, decoded)
+		if err != nil {
+			return err
 		}
-		return err
+		if decoded.heartbeatInterval > 0 {
+			child.nearConn.Store(conn)
+			applyPeerHeartbeatInterval(conn, decoded.heartbeatInterval)
+		}
+		n.handleChildMessage(child, decoded)
+		return nil
 	}
 	receive := child.connections.newReceiver(joinRequest{}, handle)
 	var joined *joinRequest

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -31,6 +32,9 @@ type parentLink struct {
 	barrierConn       *wire.Conn
 	isBarrierConnOpen bool
 	isInOtherRegion   bool
+	// nearConn is the connection of a link that is known to be near, and heartbeatInterval what the parent has last announced on it, or 0.
+	nearConn          *wire.Conn
+	heartbeatInterval time.Duration
 }
 
 func (n *Node) connect(target *parent) link {
@@ -47,7 +51,12 @@ func (n *Node) connect(target *parent) link {
 		if path.MinRoundTrip >= minFarRoundTrip {
 			l.addFarConnections(conn)
 		}
-		n.update(func(tree *tree, now time.Duration) { tree.handleParentConnected(now, target, path.MinRoundTrip) })
+		n.update(func(tree *tree, now time.Duration) {
+			if path.MinRoundTrip < minFarRoundTrip {
+				l.nearConn = conn
+			}
+			tree.handleParentConnected(now, target, path.MinRoundTrip)
+		})
 		l.receiveAll(conn)
 	}()
 	return l
@@ -83,7 +92,7 @@ func (n *Node) configureFarConnection(conn *wire.Conn) {
 }
 
 func (l *parentLink) receiveAll(conn *wire.Conn) {
-	l.reportFailure(l.connections.receiveFromParent(conn, l.handleMessage))
+	l.reportFailure(l.connections.receiveFromParent(conn, l.newHandler(conn)))
 }
 
 func (l *parentLink) reportFailure(err error) {
@@ -103,11 +112,15 @@ func (l *parentLink) receiveBarrierResults(conn *wire.Conn) {
 	if _, err := conn.MeasurePath(); err == nil {
 		setOpen(true)
 	}
-	l.node.config.Logger.Debug("barrier connection closed", "parent", l.peerName, "error", conn.ReceiveAll(l.handleMessage))
+	l.node.config.Logger.Debug("barrier connection closed", "parent", l.peerName, "error", conn.ReceiveAll(l.newHandler(conn)))
 	setOpen(false)
 }
 
-func (l *parentLink) handleMessage(received wire.Message) error {
+func (l *parentLink) newHandler(conn *wire.Conn) func(wire.Message) error {
+	return func(received wire.Message) error { return l.handleMessage(conn, received) }
+}
+
+func (l *parentLink) handleMessage(conn *wire.Conn, received wire.Message) error {
 	n := l.node
 	decoded, err := decodeMessage(received)
 	if err != nil {
@@ -121,12 +134,17 @@ func (l *parentLink) handleMessage(received wire.Message) error {
 	if decoded.messageType == typeRecord {
 		n.tree.metrics.receivedRecordCount.Inc()
 	}
-	n.update(func(tree *tree, now time.Duration) { tree.handleParentMessage(now, l.target, decoded) })
+	applyPeerHeartbeatInterval(conn, decoded.heartbeatInterval)
+	n.update(func(tree *tree, now time.Duration) {
+		if decoded.heartbeatInterval > 0 {
+			l.heartbeatInterval = min(decoded.heartbeatInterval, slowHeartbeatInterval)
+		}
+		tree.handleParentMessage(now, l.target, decoded)
+	})
 	return nil
 }
 
 func (l *parentLink) send(sent message) {
-	encoded := encodedMessage{messageType: sent.messageType, body: sent.encode()}
 	if !sent.isIsolated && sent.messageType == typeBarrierRequest {
 		l.closeBarrierConn()
 	}
@@ -136,9 +154,13 @@ func (l *parentLink) send(sent message) {
 		go l.receiveBarrierResults(l.barrierConn)
 		fallthrough
 	case sent.isIsolated && l.isBarrierConnOpen:
-		l.node.unflushed.queue(l.barrierConn, encoded)
+		l.node.unflushed.queue(l.barrierConn, encodedMessage{messageType: sent.messageType, body: sent.encode()})
 	default:
-		l.connections.send(controlLane, encoded, &l.node.unflushed)
+		if sent.messageType == typeBarrierRequest && l.nearConn != nil {
+			sent.heartbeatInterval = cmp.Or(l.heartbeatInterval, linkOptions.HeartbeatInterval)
+			l.nearConn.SetHeartbeatInterval(sent.heartbeatInterval)
+		}
+		l.connections.send(controlLane, encodedMessage{messageType: sent.messageType, body: sent.encode()}, &l.node.unflushed)
 	}
 }
 

@@ -85,6 +85,8 @@ type message struct {
 	// queries is set in typeBarrierRequest. isIsolated selects its connection, and is not encoded.
 	queries    []barrierQuery
 	isIsolated bool
+	// heartbeatInterval is set in the barrier messages of a near link. See heartbeats.go.
+	heartbeatInterval time.Duration
 	// results is set in typeBarrierResult.
 	results []barrierResult
 }
@@ -135,6 +137,7 @@ func (m *message) visitFields(f *codec.Fields) {
 	codec.Uint(f, 14, &m.shedRungs)
 	f.Bool(15, &m.isAbbreviated)
 	codec.Uint(f, 16, &m.timeline)
+	f.Duration(17, &m.heartbeatInterval, time.Millisecond)
 }
 
 func (r *barrierResult) visitFields(f *codec.Fields) {

@@ -46,7 +46,8 @@ type Config struct {
 // Node runs the fan-out protocol of an origin, a relay or an edge on sockets.
 type Node struct {
 	config Config
-	epoch  time.Time
+	// epoch is a multiple of barrierInterval on the wall clock, which aligns the periodic barriers of all nodes. Only their cost depends on that.
+	epoch time.Time
 	// farChildren maps the ID of a bundle to its *farChild.
 	farChildren sync.Map
 	bbrWarning  sync.Once
@@ -71,7 +72,8 @@ type ChannelStatus struct {
 // NewNode returns a node that is idle until Run is called.
 func NewNode(config Config) *Node {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	node := &Node{config: config, epoch: time.Now().Add(-time.Minute)}
+	now := time.Now()
+	node := &Node{config: config, epoch: now.Add(-time.Minute - time.Duration(now.UnixNano())%barrierInterval)}
 	node.tree = newTree(config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), node.connect)
 	return node
 }

@@ -212,7 +212,7 @@ func (t *tree) advance(now time.Duration) {
 	}
 	t.flushAnswers(now)
 	if isPeriodic {
-		t.schedule.nextPeriodicAt = now + barrierInterval
+		t.schedule.lastPeriodicAt, t.schedule.nextPeriodicAt = now, t.findNextPeriod(now)
 		t.channelList = slices.DeleteFunc(t.channelList, func(state *channel) bool { return t.removeIfIdle(now, state) })
 		t.refreshParents(now)
 		t.connectStandbyParents(now)

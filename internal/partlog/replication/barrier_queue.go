@@ -3,8 +3,10 @@ package replication
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"vaselka/internal/partlog"
 )
@@ -14,6 +16,8 @@ const (
 	maxQueuedChannelCount = 1 << 15
 	// maxQueuedReplyCount exceeds the children of a channel's writer. The oldest request is dropped, because its child has sent newer ones.
 	maxQueuedReplyCount = 128
+	// barrierBatchDelay is how long the barriers of a node with many channels wait for each other. Children send them at the same time.
+	barrierBatchDelay = 3 * time.Millisecond
 )
 
 type barrierReply func(channel string, confirmation partlog.Confirmation)
@@ -28,21 +32,22 @@ type queuedBarrier struct {
 // barrierQueue holds the children's requests while the loop is busy. The loop's work is then bounded per channel, whatever the number of
 // children, and that of the most watched channels comes first.
 type barrierQueue struct {
-	// isReady has an element while the queue may not be empty.
-	isReady chan struct{}
+	// timer expires when the queue is due.
+	timer *time.Timer
 
 	mutex    sync.Mutex
 	barriers map[string]*queuedBarrier
 }
 
 func newBarrierQueue() *barrierQueue {
-	return &barrierQueue{isReady: make(chan struct{}, 1), barriers: map[string]*queuedBarrier{}}
+	return &barrierQueue{timer: time.NewTimer(math.MaxInt64), barriers: map[string]*queuedBarrier{}}
 }
 
 // add queues a request for each channel. viewerCounts is nil or parallel to channels, and reply may be nil.
-func (q *barrierQueue) add(channels []string, viewerCounts []int, reply barrierReply) (droppedCount int) {
+func (q *barrierQueue) add(channels []string, viewerCounts []int, reply barrierReply, delay time.Duration) (droppedCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	wasEmpty := len(q.barriers) == 0
 	for index, name := range channels {
 		queued := q.barriers[name]
 		if queued == nil {
@@ -63,9 +68,8 @@ func (q *barrierQueue) add(channels []string, viewerCounts []int, reply barrierR
 			queued.replies = append(queued.replies, reply)
 		}
 	}
-	select {
-	case q.isReady <- struct{}{}:
-	default:
+	if wasEmpty && len(q.barriers) > 0 {
+		q.timer.Reset(delay)
 	}
 	return droppedCount
 }
@@ -99,12 +103,15 @@ func (s *Service) ObserveViewerCounts(channels []string, counts []int) {
 	})
 }
 
-// runBarrierTask runs task if the loop is idle, and otherwise queues its equivalent.
+// runBarrierTask runs task if the loop is idle and the node has few channels, and otherwise queues its equivalent.
 func (s *Service) runBarrierTask(channels []string, viewerCounts []int, reply barrierReply, task func()) {
-	if s.runIfIdle(task) {
+	var delay time.Duration
+	if s.isBatching.Load() {
+		delay = barrierBatchDelay
+	} else if s.runIfIdle(task) {
 		return
 	}
-	if droppedCount := s.barriers.add(channels, viewerCounts, reply); droppedCount > 0 {
+	if droppedCount := s.barriers.add(channels, viewerCounts, reply, delay); droppedCount > 0 {
 		s.metrics.overflows.WithLabelValues("barriers").Add(float64(droppedCount))
 	}
 }

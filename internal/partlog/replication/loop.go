@@ -21,6 +21,8 @@ type loop struct {
 	tasks chan func()
 	// barriers is separate from tasks, so that no backlog of messages delays or drops a barrier.
 	barriers *barrierQueue
+	// isBatching is partlog.Node.IsBatching at the last tick.
+	isBatching atomic.Bool
 	// queuedCount counts the queued tasks until they have run. No task may overtake an earlier one of its goroutine.
 	queuedCount atomic.Int64
 
@@ -49,7 +51,7 @@ func (s *Service) runLoop(ctx context.Context) {
 			return
 		case task := <-s.tasks:
 			s.runQueuedTasks(task)
-		case <-s.barriers.isReady:
+		case <-s.barriers.timer.C:
 			s.runStep(s.runQueuedBarriers)
 		case <-s.hasChanges:
 			s.runStep(s.observeChanges)

@@ -47,6 +47,7 @@ func (s *Service) queueAppend(appendRecord func(), canDefer bool) {
 // runDeferredAppends is called at each tick.
 func (s *Service) runDeferredAppends() {
 	q, now := &s.writerTasks, s.clock.readUptime()
+	s.isBatching.Store(s.node.IsBatching())
 	if !s.node.IsBatching() || now-q.batchedAt >= partlog.BatchInterval-partlog.TickInterval/2 {
 		q.batchedAt = now
 		q.runTasks()
