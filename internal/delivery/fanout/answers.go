@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -64,7 +65,8 @@ func (t *tree) addRootResult(now time.Duration, answer *barrierAnswer, result ba
 			state.isSuspended = result.IsSuspended
 		}
 		result.Writer = ""
-		if t.canAcceptEdge(result.channel, subscriptionRequest{}) {
+		// Each direct edge would cost a saturated origin a handshake and a window.
+		if !result.IsSuspended && result.QueueDelay < partlog.SaturatedDelay && t.canAcceptEdge(result.channel, subscriptionRequest{}) {
 			result.Writer = t.self.Name
 		}
 	}
@@ -92,11 +94,23 @@ func (t *tree) addBarrierWaiters(now time.Duration, child link, request message)
 	}
 }
 
-// updateBarrierWaiters drops the waiters that timed out, and reports whether one arrived after the last barrier.
-func (c *channel) updateBarrierWaiters(now time.Duration) (hasNewWaiters bool) {
-	c.barrierWaiters = slices.DeleteFunc(c.barrierWaiters, func(waiter barrierWaiter) bool {
-		return now-waiter.arrivedAt > barrierTimeout
+// expireBarrierWaiters tells the children of the waiters that timed out that this relay works, and whether the writer lacks CPU time.
+func (t *tree) expireBarrierWaiters(now time.Duration, state *channel) {
+	result := barrierResult{channel: state.name}
+	if source := cmp.Or(state.route.parent, t.parents[state.search.writerHint]); source != nil && source.link != nil && now < source.busyUntil {
+		result.QueueDelay = source.queueDelay
+	}
+	state.barrierWaiters = slices.DeleteFunc(state.barrierWaiters, func(waiter barrierWaiter) bool {
+		isExpired := now-waiter.arrivedAt > barrierTimeout
+		if isExpired && !waiter.isDetour {
+			t.addResult(now, waiter.answer, result)
+		}
+		return isExpired
 	})
+}
+
+// hasNewWaiters reports whether a waiter arrived after the last barrier.
+func (c *channel) hasNewWaiters() bool {
 	return len(c.barrierWaiters) > 0 && c.barrierWaiters[len(c.barrierWaiters)-1].arrivedAt >= c.lastBarrierAt
 }
 

@@ -14,7 +14,7 @@ const (
 	barrierInterval = 200 * time.Millisecond
 	// suspendedBarrierInterval applies to a suspended channel, whose next record ends it.
 	suspendedBarrierInterval = 10 * barrierInterval
-	// While a busy writer answers too late, a channel adds one barrier per lateBarrierInterval to an unanswered one, and one more for each
+	// While the writer answers too late, a channel adds one barrier per lateBarrierInterval to an unanswered one, and one more for each
 	// viewersPerLateBarrier.
 	lateBarrierInterval, viewersPerLateBarrier = 4 * barrierInterval, 4
 	// forwardingInterval is the least time between the barriers that a relay sends for its children, which bounds
@@ -110,18 +110,20 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDu
 		t.updateLiveRungs(now, state)
 		probeTargets := t.advanceRoute(now, state)
 		query := barrierQuery{channel: state.name, demand: t.sumDemand(now, state), isDetour: t.self.Role == topology.RoleRelay}
-		isProbing := false
+		isProbing, isProbingRelay := false, false
 		for _, node := range probeTargets {
 			if target := t.useParent(now, node); target != state.route.parent && state.search.startProbe(now, target) {
-				state.search.lastProbed, isProbing = target, true
+				state.search.lastProbed, isProbing, isProbingRelay = target, true, isProbingRelay || target.isRelay()
 				batches.add(target, query)
 			}
 		}
 		if isProbing {
 			t.subscribeEarly(now, state)
 		}
-		hasNewWaiters := state.updateBarrierWaiters(now)
+		t.expireBarrierWaiters(now, state)
+		hasNewWaiters := state.hasNewWaiters()
 		isDue := t.scheduleOwnBarriers(now, state, isPeriodicDue) || isProbing || hasNewWaiters && (isForwardingDue || state.hasNewDetourWaiter())
+		isDue = isDue && (isProbingRelay || !state.isBarrierRedundant(now)) // A race with a relay needs barriers that start together.
 		if isDue && state.route.parent != nil {
 			if batches.add(state.route.parent, query); isPeriodicDue {
 				t.watchForBacklog(now, state)
@@ -152,10 +154,6 @@ func (t *tree) scheduleOwnBarriers(now time.Duration, state *channel, isPeriodic
 	if state.isSuspended {
 		return isPeriodicDue && now-state.lastBarrierAt >= suspendedBarrierInterval-barrierInterval/2
 	}
-	// Each barrier costs a busy writer a round with its stores. While they are too late to be of use, the least watched channels queue the fewest.
-	if now < route.excusedUntil && state.isTooLate(now) && route.answeredStart < state.lastBarrierAt {
-		return isPeriodicDue && now-state.lastBarrierAt >= state.getLateBarrierInterval()-barrierInterval/2
-	}
 	isDue = isPeriodicDue || route.parent != nil && route.parent.isolatedAt == now
 	// More barriers would add to the load of an origin that lacks CPU time.
 	if interval := selectBarrierInterval(route.roundTrip); interval < barrierInterval && t.self.Role == topology.RoleEdge && now >= route.excusedUntil {
@@ -169,6 +167,13 @@ func (t *tree) scheduleOwnBarriers(now time.Duration, state *channel, isPeriodic
 // isTooLate reports that the last confirmation justifies no playlist.
 func (c *channel) isTooLate(now time.Duration) bool {
 	return now-c.confirmedAt > staleAfter+barrierInterval
+}
+
+// isBarrierRedundant reports that another barrier would only queue behind an unanswered one. Each costs the writer a round with its stores.
+func (c *channel) isBarrierRedundant(now time.Duration) bool {
+	r := &c.route
+	isWriterLate := now < r.excusedUntil || r.hasParentWithRole(topology.RoleOrigin) && !r.parent.hasLanes
+	return isWriterLate && c.isTooLate(now) && c.lastBarrierAt > max(r.answeredStart, r.startedAt) && now-c.lastBarrierAt < c.getLateBarrierInterval()-barrierInterval/2
 }
 
 func (c *channel) getLateBarrierInterval() time.Duration {
@@ -185,7 +190,11 @@ func (t *tree) handleBarrierResults(now time.Duration, sender *parent, received 
 		if state == nil {
 			continue
 		}
-		state.search.finishProbe(sender)
+		if state.search.finishProbe(sender); sender.isRelay() {
+			state.search.relayAnsweredAt = now
+		} else if result.QueueDelay > 0 {
+			sender.queueDelay, sender.busyUntil = result.QueueDelay, now+barrierInterval+calculateAllowance(result.QueueDelay)
+		}
 		if sender.isFar() {
 			result.upstreamRoundTrip += sender.roundTrip
 		}

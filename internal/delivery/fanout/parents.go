@@ -28,6 +28,8 @@ type parent struct {
 	lastPeriodicAt time.Duration
 	// Barriers have their own connection from isolatedAt to isolatedUntil.
 	isolatedAt, isolatedUntil time.Duration
+	// queueDelay is the last that an origin has reported for any channel. It explains late results until busyUntil.
+	queueDelay, busyUntil time.Duration
 	// recentSize is the number of bytes received. It halves with each periodic barrier.
 	recentSize int
 	// nextSubscriptionAt paces an archiver's subscriptions.

@@ -144,12 +144,17 @@ func (c *channel) isBacklogged(now time.Duration) bool {
 // writer's, and a second subscription would add to it.
 func (r *route) isSlowerThan(passed *passedProbe) bool { return r.healthyAt < passed.startedAt }
 
+// calculateAllowance returns the time by which an origin's queue delay makes its results late.
+func calculateAllowance(queueDelay time.Duration) time.Duration {
+	return min(queueDelayFactor*queueDelay, linkOptions.SilenceTimeout)
+}
+
 // observeQueueDelay keeps a child with a parent that is slow only for lack of CPU time at the origins.
 func (c *channel) observeQueueDelay(now time.Duration, confirmation partlog.Confirmation) {
 	if confirmation.QueueDelay == 0 {
 		return
 	}
-	allowance := min(queueDelayFactor*confirmation.QueueDelay, linkOptions.SilenceTimeout)
+	allowance := calculateAllowance(confirmation.QueueDelay)
 	if confirmation.IsSuspended {
 		allowance += suspendedBarrierInterval + barrierInterval
 	} else if c.isTooLate(now) {

@@ -24,6 +24,8 @@ const (
 	rankedProbeInterval, maxRankedProbeInterval = 25 * time.Millisecond, 2 * time.Second
 	// originFallbackDelay is how long an edge probes only relays before it also probes origins.
 	originFallbackDelay = 1500 * time.Millisecond
+	// While relays answer, they probe the same origins, which are probably slow. Each of an edge's searches then waits longer than the one before it.
+	rankedFallbackDelay, maxRankedFallbackDelay = 2 * time.Second, 16 * time.Second
 	// avoidanceDuration is how long a channel avoids a parent that refused it, or an origin that failed it.
 	avoidanceDuration = 10 * time.Second
 )
@@ -33,6 +35,8 @@ type search struct {
 	nextProbeAt, nextRelocationAt, nextDetourAt time.Duration
 	// minProbeInterval is the time in which the last origin that lacked CPU time can answer. A faster probe would only delay it.
 	minProbeInterval time.Duration
+	// relayAnsweredAt is the arrival of the last result from any relay.
+	relayAnsweredAt time.Duration
 	// rank is the channel's index among those without a working parent, by descending audience.
 	rank int
 	// A cursor counts the probes of one role.
@@ -129,11 +133,15 @@ func (t *tree) selectOutageProbes(now time.Duration, state *channel) (targets []
 	}
 	interval = max(interval, search.minProbeInterval, min(time.Duration(search.rank)*rankedProbeInterval, outageDuration/4, maxRankedProbeInterval))
 	interval -= time.Duration(t.random.Int64N(int64(interval / 4)))
-	if len(targets) == 0 || outageDuration >= originFallbackDelay {
+	fallbackDelay := originFallbackDelay
+	if search.relayAnsweredAt > max(state.route.outageStart(), now-2*maxRankedProbeInterval) {
+		fallbackDelay += min(time.Duration(search.rank)*rankedFallbackDelay, maxRankedFallbackDelay)
+	}
+	if len(targets) == 0 || outageDuration >= fallbackDelay {
 		targets = append(targets, t.selectCandidate(now, state, topology.RoleOrigin, &search.originCursor)...)
 		targets = append(targets, t.selectNamedNode(now, search.writerHint)...)
 	} else {
-		interval = min(interval, originFallbackDelay-outageDuration)
+		interval = min(interval, fallbackDelay-outageDuration)
 	}
 	t.probeAt(now+interval, state)
 	return append(t.selectDetours(now, state), targets...)
