@@ -86,6 +86,10 @@ func (t *tree) addBarrierWaiters(now time.Duration, child link, request message)
 	answer := newBarrierAnswer(child, request)
 	for _, query := range request.queries {
 		state := t.useChannel(now, query.channel)
+		if state.isSuspended && now < state.route.excusedUntil && !query.isDetour { // That result confirms nothing, so its age does not matter.
+			t.addResult(now, answer, barrierResult{channel: state.name, Confirmation: *state.suspension})
+			continue
+		}
 		state.barrierWaiters = append(state.barrierWaiters, barrierWaiter{answer, now, query.isDetour})
 		if query.isDetour { // The other relay has already waited for its forwardingInterval.
 			t.setTimer(state, now)

@@ -12,11 +12,6 @@ import (
 const (
 	// barrierInterval separates the periodic barriers of a node. Their rate does not depend on its viewers.
 	barrierInterval = 200 * time.Millisecond
-	// suspendedBarrierInterval applies to a suspended channel, whose next record ends it.
-	suspendedBarrierInterval = 10 * barrierInterval
-	// While the writer answers too late, a channel adds one barrier per lateBarrierInterval to an unanswered one, and one more for each
-	// viewersPerLateBarrier.
-	lateBarrierInterval, viewersPerLateBarrier = 4 * barrierInterval, 4
 	// forwardingInterval is the least time between the barriers that a relay sends for its children, which bounds
 	// the load on an origin whatever the number of edges.
 	forwardingInterval = 50 * time.Millisecond
@@ -123,7 +118,9 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDu
 		t.expireBarrierWaiters(now, state)
 		hasNewWaiters := state.hasNewWaiters()
 		isDue := t.scheduleOwnBarriers(now, state, isPeriodicDue) || isProbing || hasNewWaiters && (isForwardingDue || state.hasNewDetourWaiter())
-		isDue = isDue && (isProbingRelay || !state.isBarrierRedundant(now)) // A race with a relay needs barriers that start together.
+		// A race with a relay needs barriers that start together, unless the writer is known to be the slow one.
+		isRacing := isProbingRelay && state.route.parent != nil && now >= state.route.parent.busyUntil
+		isDue = isDue && (isRacing || !state.isBarrierRedundant(now))
 		if isDue && state.route.parent != nil {
 			if batches.add(state.route.parent, query); isPeriodicDue {
 				t.watchForBacklog(now, state)
@@ -152,7 +149,7 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDu
 func (t *tree) scheduleOwnBarriers(now time.Duration, state *channel, isPeriodicDue bool) (isDue bool) {
 	route := &state.route
 	if state.isSuspended {
-		return isPeriodicDue && now-state.lastBarrierAt >= suspendedBarrierInterval-barrierInterval/2
+		return isPeriodicDue && now-state.lastBarrierAt >= state.getSuspendedBarrierInterval()-barrierInterval/2
 	}
 	isDue = isPeriodicDue || route.parent != nil && route.parent.isolatedAt == now
 	// More barriers would add to the load of an origin that lacks CPU time.
@@ -164,24 +161,9 @@ func (t *tree) scheduleOwnBarriers(now time.Duration, state *channel, isPeriodic
 	return isDue
 }
 
-// isTooLate reports that the last confirmation justifies no playlist.
-func (c *channel) isTooLate(now time.Duration) bool {
-	return now-c.confirmedAt > staleAfter+barrierInterval
-}
-
-// isBarrierRedundant reports that another barrier would only queue behind an unanswered one. Each costs the writer a round with its stores.
-func (c *channel) isBarrierRedundant(now time.Duration) bool {
-	r := &c.route
-	isWriterLate := now < r.excusedUntil || r.hasParentWithRole(topology.RoleOrigin) && !r.parent.hasLanes
-	return isWriterLate && c.isTooLate(now) && c.lastBarrierAt > max(r.answeredStart, r.startedAt) && now-c.lastBarrierAt < c.getLateBarrierInterval()-barrierInterval/2
-}
-
-func (c *channel) getLateBarrierInterval() time.Duration {
-	return lateBarrierInterval / time.Duration(1+c.audience.totalCount/viewersPerLateBarrier)
-}
-
 func (t *tree) handleBarrierResults(now time.Duration, sender *parent, received message) {
 	sender.roundTrip = min(sender.roundTrip, now-received.barrierStart) // The handshake may have met a queue.
+	sender.answeredStart = max(sender.answeredStart, received.barrierStart)
 	if received.barrierStart >= sender.lastPeriodicAt {
 		t.unansweredParents = slices.DeleteFunc(t.unansweredParents, func(other *parent) bool { return other == sender })
 	}
@@ -193,7 +175,7 @@ func (t *tree) handleBarrierResults(now time.Duration, sender *parent, received 
 		if state.search.finishProbe(sender); sender.isRelay() {
 			state.search.relayAnsweredAt = now
 		} else if result.QueueDelay > 0 {
-			sender.queueDelay, sender.busyUntil = result.QueueDelay, now+barrierInterval+calculateAllowance(result.QueueDelay)
+			sender.queueDelay, sender.busyUntil = result.QueueDelay, now+barrierInterval+calculateAllowance(result.QueueDelay, now-received.barrierStart)
 		}
 		if sender.isFar() {
 			result.upstreamRoundTrip += sender.roundTrip
@@ -219,7 +201,7 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 	if route := &state.route; sender == route.parent {
 		route.answeredAt, route.answeredStart = now, max(route.answeredStart, start)
 	}
-	state.observeQueueDelay(now, confirmation)
+	state.observeQueueDelay(now, start, confirmation)
 	switch confirmation.Status {
 	case partlog.BarrierUnavailable:
 		if !confirmation.HasOnlyHistory {
@@ -239,7 +221,7 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 		state.resultStart = start
 		state.isBroadcasting = confirmation.Status != partlog.BarrierAbsent
 		if state.isSuspended != confirmation.IsSuspended || confirmation.IsSuspended {
-			state.isSuspended = confirmation.IsSuspended
+			state.isSuspended, state.suspension = confirmation.IsSuspended, new(confirmation)
 			state.notifyWatchers()
 		}
 		state.id, state.firstSequence = confirmation.ChannelID, confirmation.ChannelFirstSequence

@@ -28,6 +28,8 @@ type parent struct {
 	lastPeriodicAt time.Duration
 	// Barriers have their own connection from isolatedAt to isolatedUntil.
 	isolatedAt, isolatedUntil time.Duration
+	// answeredStart is the start of the newest barrier that has a result, for any channel.
+	answeredStart time.Duration
 	// queueDelay is the last that an origin has reported for any channel. It explains late results until busyUntil.
 	queueDelay, busyUntil time.Duration
 	// recentSize is the number of bytes received. It halves with each periodic barrier.
@@ -41,6 +43,12 @@ type parent struct {
 }
 
 func (p *parent) isRelay() bool { return p.node.Role == topology.RoleRelay }
+
+// isQueued reports that a barrier which was sent to an origin at sentAt, and has no result, is probably still waiting there. An origin
+// answers each barrier, at most barrierTimeout after it has reached it.
+func (p *parent) isQueued(now, sentAt time.Duration) bool {
+	return now-sentAt < barrierTimeout || p.answeredStart <= sentAt && now-sentAt < maxQueuedDuration
+}
 
 func (t *tree) hasRelays() bool { return len(t.directory.ListNodes(topology.RoleRelay)) > 0 }
 

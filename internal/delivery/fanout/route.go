@@ -23,8 +23,6 @@ const (
 	// A far link has a backlog while a pushed or shed payload is backlogRecordCount records behind. That excuses late barriers for maxBacklogDuration.
 	backlogRecordCount = 5
 	maxBacklogDuration = 10 * time.Second
-	// queueDelayFactor is the number of queues in which a barrier waits.
-	queueDelayFactor = 10
 )
 
 // routeState is the state of a channel's choice of parent. A probe is a barrier sent to a node that is not the parent.
@@ -143,32 +141,6 @@ func (c *channel) isBacklogged(now time.Duration) bool {
 // isSlowerThan reports that the parent has not passed the barrier that another node has. If it has, the delay is this node's or the
 // writer's, and a second subscription would add to it.
 func (r *route) isSlowerThan(passed *passedProbe) bool { return r.healthyAt < passed.startedAt }
-
-// calculateAllowance returns the time by which an origin's queue delay makes its results late.
-func calculateAllowance(queueDelay time.Duration) time.Duration {
-	return min(queueDelayFactor*queueDelay, linkOptions.SilenceTimeout)
-}
-
-// observeQueueDelay keeps a child with a parent that is slow only for lack of CPU time at the origins.
-func (c *channel) observeQueueDelay(now time.Duration, confirmation partlog.Confirmation) {
-	if confirmation.QueueDelay == 0 {
-		return
-	}
-	allowance := calculateAllowance(confirmation.QueueDelay)
-	if confirmation.IsSuspended {
-		allowance += suspendedBarrierInterval + barrierInterval
-	} else if c.isTooLate(now) {
-		allowance += c.getLateBarrierInterval()
-	}
-	c.search.minProbeInterval = min(allowance, maxProbeInterval)
-	if confirmation.Status == partlog.BarrierMoved {
-		return
-	}
-	// The result of another path counts too. Which path is faster is then a matter of chance, and a move would cost the writer a window.
-	if c.writerBusyAt = now; c.route.parent != nil {
-		c.route.excusedUntil = max(c.route.answeredAt, c.route.startedAt) + barrierInterval + allowance
-	}
-}
 
 func (r *route) hasParentWithRole(role topology.Role) bool {
 	return r.parent != nil && r.parent.node.Role == role

@@ -62,7 +62,7 @@ type pendingProbe struct {
 // startProbe reports false while an origin has not answered the last probe. It answers each one, in order, so a second would
 // only lengthen its queue. The rate of probes thereby falls with the origin's speed.
 func (s *search) startProbe(now time.Duration, target *parent) bool {
-	s.pendingProbes = slices.DeleteFunc(s.pendingProbes, func(pending pendingProbe) bool { return now-pending.sentAt >= barrierTimeout })
+	s.pendingProbes = slices.DeleteFunc(s.pendingProbes, func(pending pendingProbe) bool { return !pending.target.isQueued(now, pending.sentAt) })
 	if slices.ContainsFunc(s.pendingProbes, func(pending pendingProbe) bool { return pending.target == target }) {
 		return false
 	}

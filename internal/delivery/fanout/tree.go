@@ -16,6 +16,7 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
+	"vaselka/internal/partlog"
 )
 
 // idleChannelTimeout is how long a relay keeps a channel that no child subscribes to or asks about.
@@ -70,9 +71,11 @@ type channel struct {
 	isAbsent      bool
 	// isSuspended is from the newest barrier that the writer answered.
 	isSuspended bool
-	// writerBusyAt is the arrival of the last result with the writer's queue delay.
-	writerBusyAt time.Duration
-	audience     audience
+	// suspension is that barrier's result while isSuspended, except at the root.
+	suspension *partlog.Confirmation
+	// writerBusyAt is the arrival of the last result with the writer's queue delay, and busyRoundTrip the time that it took.
+	writerBusyAt, busyRoundTrip time.Duration
+	audience                    audience
 	// unlistedEnd is the newest position that a barrier has reported as unlisted, or zero.
 	unlistedEnd media.Position
 	// id and firstSequence are from the newest barrier that passed. Earlier records belong to a deleted channel.
