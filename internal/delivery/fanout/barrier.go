@@ -200,6 +200,7 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 	}
 	if route := &state.route; sender == route.parent {
 		route.answeredAt, route.answeredStart = now, max(route.answeredStart, start)
+		t.allowOwnDelay(now, route)
 	}
 	state.observeQueueDelay(now, start, confirmation)
 	switch confirmation.Status {

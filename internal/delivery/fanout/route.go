@@ -67,6 +67,8 @@ type route struct {
 	answeredAt, answeredStart time.Duration
 	// excusedUntil is the time until which the writer's lack of CPU time explains that barriers are late.
 	excusedUntil time.Duration
+	// delayedUntil is the same for this node's own delay.
+	delayedUntil time.Duration
 	staleBackoff int
 	// offeredWriter is the origin that, according to an edge's relay, has room for a direct subscription.
 	offeredWriter string
@@ -110,7 +112,7 @@ func (r *route) outageStart() time.Duration {
 	}
 	// The second round trip is that of a retransmission.
 	timeout := max(staleAfter, 2*r.roundTrip+selectBarrierInterval(r.roundTrip)+barrierInterval/2)
-	return max(r.healthyAt+timeout, r.startedAt+timeout<<r.staleBackoff, r.excusedUntil)
+	return max(r.healthyAt+timeout, r.startedAt+timeout<<r.staleBackoff, r.excusedUntil, r.delayedUntil)
 }
 
 // updateRoundTrip limits the estimate to the longest round trip with which an edge can be current. A slower parent is faulty.

@@ -56,6 +56,7 @@ type tree struct {
 	unsentAnswers     []*barrierAnswer
 	// windowCount and absentCount are the numbers of channels that had media, and that were absent, at the last periodic barrier.
 	windowCount, absentCount int
+	ownDelay                 ownDelay
 	timers                   timerHeap
 	schedule                 barrierSchedule
 }
@@ -215,6 +216,7 @@ func (t *tree) advance(now time.Duration) {
 	}
 	t.flushAnswers(now)
 	if isPeriodic {
+		t.observeOwnDelay(now)
 		t.schedule.lastPeriodicAt, t.schedule.nextPeriodicAt = now, t.findNextPeriod(now)
 		t.channelList = slices.DeleteFunc(t.channelList, func(state *channel) bool { return t.removeIfIdle(now, state) })
 		t.refreshParents(now)
