@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"vaselka/internal/media"
@@ -59,7 +60,7 @@ func (c *channel) setCues(record *media.Record) {
 // addEvents checks the events that the write of next adds to the outbox.
 func (c *channel) addEvents(next partlog.State, events []media.Event) {
 	w := c.world
-	for _, event := range events {
+	for index, event := range events {
 		w.outcomes["event: "+event.Type]++
 		if event.Type == media.EventStarted {
 			w.require(c.liveBroadcastID == 0 && !c.startedBroadcasts[event.BroadcastID], "events: a start is repeated, or precedes the previous end")
@@ -82,6 +83,9 @@ func (c *channel) addEvents(next partlog.State, events []media.Event) {
 			}
 		case event.Type == media.EventCueEnded:
 			w.require(event.Cue.Revision == c.cueRevisions[event.Cue.ID], "events: revision %d of a cue ends, expected its last", event.Cue.Revision)
+			// No simulated cue runs out or is ended by an operator.
+			w.require(slices.ContainsFunc(events[index:], func(later media.Event) bool { return later.Type == media.EventEnded }),
+				"events: cue %q ends before its broadcast", event.Cue.ID)
 			c.endedCueIDs[event.Cue.ID] = true
 		case event.Cue.ID != "":
 			previous := c.cueRevisions[event.Cue.ID]
