@@ -66,6 +66,7 @@ type broadcast struct {
 	path          encoderPath
 	hostSession   media.HostSession
 	standby       standbySession
+	lagReference  lagReference
 	placement     placement
 	// progressTime is when the newest part was emitted or, if that is later, when its encoder reached this writer.
 	progressTime time.Time

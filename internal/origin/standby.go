@@ -104,7 +104,19 @@ func (b *broadcast) alignStandby() {
 	}
 	encoderID, transitDelay := standby.conn.Hello.EncoderID, min(standby.roundTrip, maxCaptureMargin)/2
 	catchUp := standby.history.newest.CatchUp
-	standby.lag = measureLag(&b.session.history, &standby.history, correction, transitDelay, b.packager.FindStandbyLag(encoderID, catchUp))
+	previousLag, previous := b.packager.FindStandbyLag(encoderID, catchUp), b.lagReference
+	reference := lagReference{b.session.encoderID, encoderID, b.session.history.newest.CatchUp + correction}
+	if b.session.history.newest.IsEmpty() { // A new connection has had no signature yet.
+		reference.shift = previous.shift
+	}
+	isMeasured := previous.activeEncoderID == reference.activeEncoderID && previous.standbyEncoderID == encoderID
+	if isMeasured {
+		previousLag += reference.shift - previous.shift
+	}
+	b.lagReference = lagReference{}
+	if standby.lag, isMeasured = measureLag(&b.session.history, &standby.history, correction, transitDelay, previousLag, isMeasured); isMeasured {
+		b.lagReference = reference
+	}
 	if active := &b.session.history.newest; active.Lookahead > 0 && standby.conn.Hello.HasDates && standby.minKeyframeAge > 0 && standby.history.newest.IsEmpty() {
 		standby.lag = estimateLag(active, standby.inferSignature(active.Lookahead), correction)
 	}
@@ -149,6 +161,7 @@ func (b *broadcast) switchToStandby(entry uint64) {
 		date = date.Add(standby.offer.ConnectionAge - hello.ConnectionAge)
 	}
 	b.session.nextEntry = entry
+	b.lagReference = lagReference{}
 	b.packager.SetStandbyLag(0, 0, 0)
 	b.packager.SetDelayCorrection(packager.DelayCorrection{Duration: standby.selectDelayCorrection(), CatchUp: standby.history.newest.CatchUp})
 	b.packager.RecordAcceptance(date, standby.roundTrip, now)

@@ -61,14 +61,20 @@ func (c *channel) startQueuedHost(isBackup bool, firstHash uint32, showStartTime
 	return h
 }
 
-// requireAlignedSwitch requires that the show's frames only advance, and that the dates of its segments stay within 50 ms of one offset from their capture.
-func (c *channel) requireAlignedSwitch(showStartTime time.Time) {
+// requireAdvancingFrames requires a switch at which the show's frames only advance.
+func (c *channel) requireAdvancingFrames() {
 	c.t.Helper()
 	frames := c.listFrames()
 	require.NotEqual(c.t, frames[0].SessionID, frames[len(frames)-1].SessionID)
 	for index, frame := range frames[1:] {
 		require.Greater(c.t, frame.Index, frames[index].Index)
 	}
+}
+
+// requireAlignedSwitch also requires that the dates of the segments stay within 50 ms of one offset from their capture.
+func (c *channel) requireAlignedSwitch(showStartTime time.Time) {
+	c.t.Helper()
+	c.requireAdvancingFrames()
 	var phases []time.Duration
 	for _, record := range c.listRecords() {
 		if record.Kind == media.KindPart && record.Part == 0 { // Keyframes are captured at whole seconds.
@@ -132,6 +138,28 @@ func TestBackupThatCatchesUpKeepsTheDates(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSwitchRepeatsNoFrameAfterThePrimaryHasCaughtUpWhileMuted(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		const latency, queueDuration = 300 * time.Millisecond, 2 * time.Second
+		channel, startTime := startCluster(t).createChannel(t), time.Now()
+		muteAudio := func(signature *native.Signature) {
+			if time.Since(startTime) > 7*time.Second {
+				signature.Fingerprints[0].Hash = 0
+			}
+		}
+		primary := channel.startQueuedHost(false, 0, startTime, func(elapsed time.Duration) time.Duration {
+			return latency + min(max(18*time.Second-elapsed, 0), queueDuration)
+		}, latency, muteAudio)
+		backup := channel.startQueuedHost(true, 0, startTime, func(time.Duration) time.Duration { return latency + queueDuration }, latency, muteAudio)
+		time.Sleep(time.Until(startTime.Add(24600*time.Millisecond + latency)))
+		primary.Abort()
+		backup.waitUntilOnAir()
+		time.Sleep(4 * time.Second)
+		channel.requireAdvancingFrames()
+	})
 }
 
 func TestSwitchToAnIngestNodeWithoutSignaturesRepeatsNoFrame(t *testing.T) {

@@ -77,9 +77,17 @@ func (h *fingerprintHistory) indexUniqueFrames() map[uint32]time.Time {
 	return captureTimes
 }
 
+// lagReference describes the active stream to which a standby's lag refers. It is zero unless this writer has measured that lag from shared frames.
+type lagReference struct {
+	activeEncoderID, standbyEncoderID uint64
+	// shift is by how much the active stream's catch-up and its correction have moved the broadcast's dates earlier.
+	shift time.Duration
+}
+
 // measureLag returns how much later standby dates a frame than the broadcast does. The broadcast's dates precede those of active by
 // activeCorrection, and the standby's signatures have been on their way for transitDelay. previousLag stays without new evidence.
-func measureLag(active, standby *fingerprintHistory, activeCorrection, transitDelay, previousLag time.Duration) time.Duration {
+// isMeasured reports that the result, or with wasMeasured previousLag, derives from shared frames.
+func measureLag(active, standby *fingerprintHistory, activeCorrection, transitDelay, previousLag time.Duration, wasMeasured bool) (_ time.Duration, isMeasured bool) {
 	activeTimes, standbyTimes := active.indexUniqueFrames(), standby.indexUniqueFrames()
 	var lags []time.Duration
 	for hash, standbyTime := range standbyTimes {
@@ -89,14 +97,14 @@ func measureLag(active, standby *fingerprintHistory, activeCorrection, transitDe
 	}
 	if len(lags) >= minMatchCount {
 		slices.Sort(lags)
-		return (lags[len(lags)/2] - transitDelay + activeCorrection).Round(time.Millisecond)
+		return (lags[len(lags)/2] - transitDelay + activeCorrection).Round(time.Millisecond), true
 	}
 	isDifferent := min(len(activeTimes), len(standbyTimes)) >= minMatchCount && min(active.measureSpan(), standby.measureSpan()) > maxStandbyLag+time.Second &&
 		active.getEndTime().Sub(standby.getEndTime()).Abs() < time.Second
-	if previousLag != 0 && !isDifferent {
-		return previousLag
+	if (previousLag != 0 || wasMeasured) && !isDifferent {
+		return previousLag, wasMeasured
 	}
-	return estimateLag(&active.newest, &standby.newest, activeCorrection)
+	return estimateLag(&active.newest, &standby.newest, activeCorrection), false
 }
 
 // estimateLag returns the lag of a standby that shares no frame with active. A lookahead that its estimated source delay omits may be

@@ -36,11 +36,11 @@ func TestLagIsMeasuredFromFramesThatOccurOnce(t *testing.T) {
 		"different content": {moving, other, 2 * time.Second, 0},
 		"repetition":        {moving, moving, maxStandbyLag + time.Second, 0},
 	} {
-		assert.Equal(t, test.expected, measureLag(buildHistory(0, plain, test.hashActive), buildHistory(test.lag, plain, test.hashStandby), 0, 0, previousLag), name)
+		assert.Equal(t, test.expected, measureFirstLag(buildHistory(0, plain, test.hashActive), buildHistory(test.lag, plain, test.hashStandby), 0, 0, previousLag), name)
 	}
 	active, standby := buildHistory(0, plain, moving), buildHistory(time.Second, plain, moving)
-	assert.Equal(t, 1200*time.Millisecond, measureLag(active, standby, 300*time.Millisecond, 100*time.Millisecond, 0), "correction and transit")
-	assert.Equal(t, previousLag, measureLag(new(fingerprintHistory), standby, 0, 0, previousLag), "new writer")
+	assert.Equal(t, 1200*time.Millisecond, measureFirstLag(active, standby, 300*time.Millisecond, 100*time.Millisecond, 0), "correction and transit")
+	assert.Equal(t, previousLag, measureFirstLag(new(fingerprintHistory), standby, 0, 0, previousLag), "new writer")
 }
 
 func TestLagWithoutSharedFramesIsTheOmittedLookahead(t *testing.T) {
@@ -64,7 +64,7 @@ func TestLagWithoutSharedFramesIsTheOmittedLookahead(t *testing.T) {
 		"recording, then live OBS": {describe(300, 1000), live, 0},
 	} {
 		active, standby := buildHistory(0, test.active, func(index int) int { return index }), &fingerprintHistory{newest: test.standby}
-		assert.Equal(t, test.expected, measureLag(active, standby, 0, 0, 0), name)
+		assert.Equal(t, test.expected, measureFirstLag(active, standby, 0, 0, 0), name)
 	}
 }
 
@@ -76,4 +76,10 @@ func TestCorrectionKeepsAMeasuredDelayAndTheLeastEstimate(t *testing.T) {
 	assert.Equal(t, time.Second, selectCorrection(time.Second, media.SourceDelay{Duration: time.Second}))
 	assert.Equal(t, -700*time.Millisecond, selectCorrection(-2*time.Second, media.SourceDelay{Duration: time.Second}))
 	assert.Zero(t, selectCorrection(time.Second, media.SourceDelay{Duration: time.Second, IsMeasured: true}))
+}
+
+// measureFirstLag is measureLag for a writer that has had no shared frames.
+func measureFirstLag(active, standby *fingerprintHistory, activeCorrection, transitDelay, previousLag time.Duration) time.Duration {
+	lag, _ := measureLag(active, standby, activeCorrection, transitDelay, previousLag, false)
+	return lag
 }
