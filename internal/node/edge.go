@@ -1,15 +1,19 @@
 package node
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/spf13/pflag"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/delivery/edge"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/delivery/token"
+	"vaselka/internal/media"
 	"vaselka/internal/node/config"
+	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/httpserver"
 	"vaselka/internal/transport/suspension"
 )
@@ -60,10 +64,19 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 	config.Site = node.config.site.Site
 	config.Endpoints, config.Logger, config.Registerer = node.endpoints, node.logger, node.registry
 	node.addReplayWorkers(&config)
+	broadcasts := replication.NewBroadcasts(node.etcd)
+	config.ReadEnd = func(ctx context.Context, name string, channelID uint64) (*media.Header, bool, error) {
+		return replication.ReadEnd(ctx, broadcasts, name, channelID)
+	}
 	server, err := edge.New(config)
 	if err != nil {
 		return err
 	}
+	catalog.Subscribe(func(change metadata.Change[metadata.CatalogEntry]) {
+		if !change.Current.Exists() {
+			server.ObserveDeletion(node.ctx, change.Current.Key)
+		}
+	})
 	node.httpServer = server
 	node.statusSources = append(node.statusSources, server, &r.playbackKeys)
 	return nil

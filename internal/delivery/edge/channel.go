@@ -34,6 +34,8 @@ type channel struct {
 	access knownAccess
 	// isPublic reports that access is that of the current window, and has no restriction.
 	isPublic atomic.Bool
+	// unended is nil unless the last window that the edge had lacks an end record.
+	unended atomic.Pointer[unendedBroadcast]
 }
 
 // rungRequest holds the arguments of fanout.View.RequestRungs, or without isLeased those of FetchPayload.

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -11,10 +12,14 @@ import (
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
+	"vaselka/internal/transport/wait"
 )
 
 // finalPlaylistDuration is the time for which the playlists of any ended broadcast are served.
 const finalPlaylistDuration = media.Retention + media.MaxListingDelay
+
+// endPollInterval exceeds the usual delay of an end record, and allows three reads before the writer's release removes the end from etcd.
+const endPollInterval = 300 * time.Millisecond
 
 // deletedChannel replaces the window of a channel that was deleted during a broadcast, so that its playlists still end after
 // its media has been taken down. They list one gap after the last segment, and no media or cue. It is immutable.
@@ -35,10 +40,18 @@ type knownAccess struct {
 	requiresToken, isTakenDown bool
 }
 
+// unendedBroadcast is what a final playlist needs besides the end record.
+type unendedBroadcast struct {
+	knownAccess
+	// source has the numbers, the ladder and the init sections of a segment's first record.
+	source media.Header
+}
+
 // trackDeletion is called with each view of the channel.
 func (c *channel) trackDeletion(view fanout.View, table *deletedChannelTable) {
 	defer func() {
 		c.isPublic.Store(c.access.id != 0 && c.access.id == view.ChannelID && !c.access.requiresToken && !c.access.isTakenDown)
+		c.trackUnended(view)
 	}()
 	if !view.IsDeleted && c.config.FindChannel != nil {
 		if entry := c.config.FindChannel(c.name); entry.Exists && entry.ID == view.ChannelID {
@@ -51,33 +64,81 @@ func (c *channel) trackDeletion(view fanout.View, table *deletedChannelTable) {
 	if last == nil || last.Kind != media.KindEnd || view.IsUnlisted || c.access.id == 0 || c.access.id != view.ChannelID || c.access.isTakenDown {
 		return
 	}
-	if window := buildFinalWindow(view.Window); window != nil {
-		final := newSnapshot(c, fanout.View{Window: window}, &snapshot{})
-		name, deleted := c.name, &deletedChannel{c.access, final, time.Now().Add(token.RevocationBound)}
-		table.entries.Store(name, deleted)
-		time.AfterFunc(finalPlaylistDuration, func() { table.entries.CompareAndDelete(name, deleted) })
+	if source := findInitSource(view.Window); source != nil {
+		table.add(c, c.access, buildFinalWindow(&source.Header, &last.Header))
 		c.access = knownAccess{}
 	}
 }
 
-// buildFinalWindow returns a gap at the position of window's end record and an end after it, or nil if window has no segment.
-func buildFinalWindow(window fanout.Window) fanout.Window {
-	last := window.Last()
+// trackUnended allocates only when the access rule or the init sections change.
+func (c *channel) trackUnended(view fanout.View) {
+	last, known := view.Window.Last(), c.unended.Load()
+	if last == nil {
+		return
+	}
+	source := findInitSource(view.Window)
+	switch {
+	case source == nil || last.Kind == media.KindEnd || c.access.id == 0 || c.access.id != view.ChannelID:
+		c.unended.Store(nil)
+	case known == nil || known.knownAccess != c.access || known.source.Timeline != source.Timeline || known.source.InitID != source.InitID:
+		c.unended.Store(&unendedBroadcast{c.access, source.Header})
+	}
+}
+
+// ObserveDeletion is called when the catalog loses a channel, and does not block. The writer serves the end record for only a second,
+// so an edge that is cut off from it meanwhile takes the end from etcd.
+func (e *Edge) ObserveDeletion(ctx context.Context, name string) {
+	served := e.channels.find(name)
+	if served == nil || served.unended.Load() == nil {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, finalPlaylistDuration)
+		defer cancel()
+		for wait.Sleep(ctx, endPollInterval) {
+			unended := served.unended.Load()
+			if unended == nil || unended.isTakenDown {
+				return
+			}
+			end, isPending, err := served.config.ReadEnd(ctx, name, unended.id)
+			if end != nil && served.unended.Load() != nil {
+				e.channels.deleted.add(served, unended.knownAccess, buildFinalWindow(&unended.source, end))
+			}
+			if !isPending && err == nil {
+				return
+			}
+		}
+	}()
+}
+
+func (t *deletedChannelTable) add(owner *channel, access knownAccess, window fanout.Window) {
+	final := newSnapshot(owner, fanout.View{Window: window}, &snapshot{})
+	name, deleted := owner.name, &deletedChannel{access, final, time.Now().Add(token.RevocationBound)}
+	t.entries.Store(name, deleted)
+	time.AfterFunc(finalPlaylistDuration, func() { t.entries.CompareAndDelete(name, deleted) })
+}
+
+// findInitSource returns the newest record of the window's last timeline that has init sections, or nil.
+func findInitSource(window fanout.Window) *media.Record {
 	for _, source := range slices.Backward(window) {
-		if source.Timeline != last.Timeline || len(source.InitSections) == 0 {
-			continue
+		if source.Timeline == window.Last().Timeline && len(source.InitSections) > 0 {
+			return source
 		}
-		// The earlier name of the init section is taken down with the media.
-		gap := media.Header{
-			Timeline: last.Timeline, Position: last.Position, Kind: media.KindGap, TargetDuration: last.TargetDuration,
-			MediaTime: last.MediaTime, Duration: media.DurationToTicks(media.PartTarget), CaptureDate: last.CaptureDate,
-			DiscontinuityCount: last.DiscontinuityCount, Ladder: source.Ladder, InitID: ^source.InitID, InitSections: source.InitSections,
-		}
-		end := gap
-		end.Kind, end.Index, end.Position, end.Duration, end.InitSections = media.KindEnd, 1, gap.NextPosition(), 0, nil
-		return fanout.Window{{Header: gap}, {Header: end}}
 	}
 	return nil
+}
+
+// buildFinalWindow returns a gap at the position of the end record last, with the rungs of source, and an end after it.
+func buildFinalWindow(source, last *media.Header) fanout.Window {
+	// The earlier name of the init section is taken down with the media.
+	gap := media.Header{
+		Timeline: last.Timeline, Position: last.Position, Kind: media.KindGap, TargetDuration: last.TargetDuration,
+		MediaTime: last.MediaTime, Duration: media.DurationToTicks(media.PartTarget), CaptureDate: last.CaptureDate,
+		DiscontinuityCount: last.DiscontinuityCount, Ladder: source.Ladder, InitID: ^source.InitID, InitSections: source.InitSections,
+	}
+	end := gap
+	end.Kind, end.Index, end.Position, end.Duration, end.InitSections = media.KindEnd, 1, gap.NextPosition(), 0, nil
+	return fanout.Window{{Header: gap}, {Header: end}}
 }
 
 // removeSucceeded lets find see each successor, also one that nobody requests at this edge before it is deleted too.

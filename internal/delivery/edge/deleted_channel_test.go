@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"time"
@@ -136,6 +137,37 @@ func TestLastAccessRuleAppliesBeforeADeletedChannelsEndArrives(t *testing.T) {
 			f.update(func(view *fanout.View) { *view = fanout.View{IsAbsent: true} })
 			f.session = f.openSession()
 			require.Equal(f, http.StatusForbidden, f.getConfirmed(playlistPath).response().Status(), "as for any unknown name")
+		})
+	}
+}
+
+func TestEdgeThatMissesTheEndRecordTakesItFromEtcd(t *testing.T) {
+	for _, isPublic := range []bool{true, false} {
+		runWithCatalog(t, func(f *fixture, entry *CatalogEntry, prefix string) {
+			entry.IsPublic = isPublic
+			f.confirm()
+			f.setValidInitSection(f.log.Records[35])
+			f.log.Records[35].InitID++
+			f.confirm()
+			*entry = CatalogEntry{AbsentAt: time.Now()}
+			end, readCount := f.log.AppendEnd().Header, 0
+			f.edge.channels.config.ReadEnd = func(_ context.Context, name string, channelID uint64) (*media.Header, bool, error) {
+				if readCount++; readCount == 1 || name != "shoes" || channelID != 1 {
+					return nil, true, nil
+				}
+				return &end, false, nil
+			}
+			f.edge.ObserveDeletion(f.Context(), "shoes")
+			f.advance(time.Second)
+			f.update(func(view *fanout.View) { *view = fanout.View{IsAbsent: true} })
+			f.advance(2 * time.Second)
+			f.session = f.openSession()
+			if !isPublic {
+				require.Equal(f, http.StatusForbidden, f.getConfirmed(playlistPath).response().Status())
+			} else {
+				prefix = ""
+			}
+			f.requireFinalPlaylist(f.getConfirmed(prefix + playlistPath))
 		})
 	}
 }

@@ -7,6 +7,7 @@ package edge
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"hash/maphash"
 	"log/slog"
@@ -22,6 +23,7 @@ import (
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/delivery/token"
+	"vaselka/internal/media"
 	"vaselka/internal/transport/httpserver"
 	"vaselka/internal/transport/suspension"
 )
@@ -54,6 +56,8 @@ type Config struct {
 	IsBroadcasting func(channel string) bool
 	// FindChannel reads the cached catalog. It must not block, and may be nil.
 	FindChannel func(name string) CatalogEntry
+	// ReadEnd asks etcd for the end record of a channel's broadcast. isPending reports that it has none yet. ObserveDeletion needs it.
+	ReadEnd func(ctx context.Context, name string, channelID uint64) (_ *media.Header, isPending bool, _ error)
 	// GetCatalogConfirmationTime returns a time before which FindChannel reflects every change. It must not block, and
 	// may be nil.
 	GetCatalogConfirmationTime func() time.Time

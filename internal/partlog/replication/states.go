@@ -10,6 +10,7 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
+	"vaselka/internal/media/codec"
 	"vaselka/internal/partlog"
 )
 
@@ -34,6 +35,15 @@ type Broadcast struct {
 	IsUnlisted bool `json:"unlisted,omitempty"`
 	// Region is the writer's. It is empty in a cluster of one region.
 	Region string `json:"region,omitempty"`
+	// End is that of an ended broadcast, for the edges that miss its record.
+	End *BroadcastEnd `json:"end,omitempty"`
+}
+
+// BroadcastEnd describes an end record.
+type BroadcastEnd struct {
+	ChannelID uint64 `json:"channel_id,string"`
+	// Header has only the record's numbers and times.
+	Header []byte `json:"header"`
 }
 
 // Broadcasts is the etcd table of broadcasts, keyed by channel name. It changes in the same transaction as States.
@@ -66,11 +76,37 @@ func FindLadder(ctx context.Context, broadcasts *Broadcasts, channelName string)
 	return nil, err
 }
 
+func describeEnd(state partlog.State) *BroadcastEnd {
+	if !state.IsEnded() || len(state.EndHeader) == 0 {
+		return nil
+	}
+	end := media.DecodeHeader(codec.NewDecoder(state.EndHeader))
+	abridged := media.Header{
+		Timeline: end.Timeline, Position: end.Position, Kind: end.Kind, TargetDuration: end.TargetDuration,
+		MediaTime: end.MediaTime, CaptureDate: end.CaptureDate, DiscontinuityCount: end.DiscontinuityCount,
+	}
+	return &BroadcastEnd{state.ChannelID, abridged.MarshalHeader()}
+}
+
+// ReadEnd returns the end of the broadcast of the channel with channelID, or nil. isPending reports that the broadcast still runs.
+func ReadEnd(ctx context.Context, broadcasts *Broadcasts, channelName string, channelID uint64) (_ *media.Header, isPending bool, _ error) {
+	entry, err := broadcasts.Get(ctx, channelName)
+	end := entry.Value.End
+	if err != nil || end == nil || end.ChannelID != channelID {
+		return nil, end == nil && len(entry.Value.Ladder) > 0, err
+	}
+	decoder := codec.NewDecoder(end.Header)
+	if header := media.DecodeHeader(decoder); decoder.Err() == nil {
+		return &header, false, nil
+	}
+	return nil, false, decoder.Err()
+}
+
 func describeBroadcast(state partlog.State) Broadcast {
 	if state.Phase == partlog.PhaseUnlisted {
 		return Broadcast{IsUnlisted: true, Region: state.Region}
 	}
-	return Broadcast{StreamID: state.Timeline.GetStreamID(), Ladder: state.Ladder, Region: state.Region}
+	return Broadcast{StreamID: state.Timeline.GetStreamID(), Ladder: state.Ladder, Region: state.Region, End: describeEnd(state)}
 }
 
 // buildBroadcastWrites returns the change of a channel's Broadcast, if any, that goes with a change of its state.
