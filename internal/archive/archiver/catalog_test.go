@@ -49,21 +49,24 @@ func TestDeletionDoesNotWaitForTheScanOfTheCatalog(t *testing.T) {
 	})
 }
 
-func TestScanStoresEveryChangedRetentionDespiteAnOutageAndTheLossOfAnArchiver(t *testing.T) {
-	runCluster(t, 2, func(c *testCluster) {
-		const channelCount = 1000
-		c.addIdleChannels(channelCount, metadata.RetentionRevisions{Retention: 1})
-		c.startNodes(c.nodes...)
-		time.Sleep(3 * time.Second)
-		c.fault.Store(int32(storeRefuses))
-		time.Sleep(10 * time.Second)
-		c.nodes[0].kill()
-		time.Sleep(time.Minute)
-		c.fault.Store(int32(storeWorks))
-		time.Sleep(time.Minute)
-		count, _ := c.store.MeasureObjects("v1/channels/")
-		require.Equal(t, channelCount, count)
-	})
+func TestScanStoresEveryChangedRetentionDespiteAnOutageOrTheLossOfAnArchiver(t *testing.T) {
+	for _, isArchiverLost := range []bool{false, true} {
+		runCluster(t, 2, func(c *testCluster) {
+			const channelCount = 1000
+			c.addIdleChannels(channelCount, metadata.RetentionRevisions{Retention: 1})
+			c.startNodes(c.nodes...)
+			time.Sleep(3 * time.Second)
+			c.fault.Store(int32(storeRefuses))
+			if time.Sleep(10 * time.Second); isArchiverLost {
+				c.nodes[0].kill()
+			}
+			time.Sleep(time.Minute)
+			c.fault.Store(int32(storeWorks))
+			time.Sleep(time.Minute)
+			count, _ := c.store.MeasureObjects("v1/channels/")
+			require.Equal(t, channelCount, count)
+		})
+	}
 }
 
 func TestLabelsThatChangedWhileArchiversWereAwayAreStored(t *testing.T) {
