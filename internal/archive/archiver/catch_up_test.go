@@ -121,19 +121,35 @@ func TestUnansweredFetchesDelayLaterSegmentsOnceAndRaiseNoAlarm(t *testing.T) {
 }
 
 func TestCollectionFollowsTheOriginsSpareCPUTime(t *testing.T) {
-	for queueDelay, speed := range map[time.Duration]int{0: catchUpSpeed, partlog.SaturatedDelay: busyCatchUpSpeed} {
+	for queueDelay, speed := range map[time.Duration]float64{0: 4, partlog.SaturatedDelay / 2: 1, partlog.SaturatedDelay: 0.25} {
 		runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
-			origin.broadcastWithoutArchivers(1<<30, 15*time.Minute)
+			const chunkCount = 60
+			origin.broadcastWithoutArchivers(1<<30, chunkCount*media.TicksToDuration(chunkTicks)+spoolDelay)
 			origin.spool.ObserveQueueDelay(queueDelay)
-			chunkCount := origin.countChunks()
+			duration := time.Duration(chunkCount * minPacedSize * float64(time.Second) / minBytesPerSecond / speed)
 			c.startNodes(c.nodes...)
-			c.broadcastFor(6 * time.Second) // It is twice a chunk's duration.
-			require.InEpsilon(t, 2*speed*minPacedChannelCount, chunkCount-origin.countChunks(), 0.1)
-			c.broadcastFor(time.Minute)
+			c.broadcastFor(duration / 2)
+			require.InEpsilon(t, chunkCount/2, origin.countChunks(), 0.2)
+			c.broadcastFor(duration/2 + 10*time.Second)
+			require.Zero(t, origin.countChunks())
 			c.endBroadcast()
 			time.Sleep(30 * time.Second)
 			c.requireNoMissingSegment()
 			c.requireNoAlarm()
+		})
+	}
+}
+
+func TestPaceFollowsTheNumberOfChannelsOrElseTheSizeOfChunks(t *testing.T) {
+	for _, test := range []struct {
+		channelCount, size int
+		expected           time.Duration
+	}{{1, 4_000_000, 100 * time.Millisecond}, {75, 4_000_000, 10 * time.Millisecond}, {750, 1000, time.Millisecond}} {
+		runClusterWithOrigin(t, func(_ *testCluster, origin *testOrigin) {
+			origin.startProcess(origin.files, 1<<30)
+			origin.publishOtherChannels(test.channelCount, 0)
+			require.Equal(t, test.expected, origin.spool.paceFetch(test.size))
+			require.Equal(t, 2*test.expected, origin.spool.paceFetch(test.size), "archivers share the rate")
 		})
 	}
 }

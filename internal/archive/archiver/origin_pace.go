@@ -4,33 +4,42 @@ import (
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/partlog"
 )
 
 const (
-	// catchUpSpeed and busyCatchUpSpeed are the rates at which archivers may collect an origin's spool, with and without spare CPU time at
-	// the origin. They are multiples of the rate at which its channels fill it, so they suit any size of origin.
-	catchUpSpeed, busyCatchUpSpeed = 4, 1
-	// minPacedChannelCount is the number of channels whose rate an origin with fewer allows.
-	minPacedChannelCount = 25
+	// These are the rates at which archivers may collect an origin's spool: while it has spare CPU time, while it has none, and while its
+	// queues delay live channels. They are multiples of the rate at which its channels fill the spool, so they suit any size of origin.
+	catchUpSpeed, busyCatchUpSpeed, saturatedCatchUpSpeed = 4.0, 1.0, 0.25
+	// minBytesPerSecond stands for that rate at an origin with few channels, where a chunk counts as at least minPacedSize.
+	minBytesPerSecond, minPacedSize = 10_000_000, 1_200_000
 )
 
 // ObserveQueueDelay takes partlog.Node.GetQueueDelay.
-func (s *OriginSpool) ObserveQueueDelay(delay time.Duration) { s.isBusy.Store(delay > 0) }
+func (s *OriginSpool) ObserveQueueDelay(delay time.Duration) { s.queueDelay.Store(int64(delay)) }
 
-// paceFetch accounts for one collected chunk, and returns the time that its archiver must wait before the next. All archivers
+func selectCatchUpSpeed(queueDelay time.Duration) float64 {
+	switch {
+	case queueDelay == 0:
+		return catchUpSpeed
+	case queueDelay < partlog.SaturatedDelay:
+		return busyCatchUpSpeed
+	}
+	return saturatedCatchUpSpeed
+}
+
+// paceFetch accounts for a collected chunk of size bytes, and returns the time that its archiver must wait before the next. All archivers
 // share the rate. A draining origin has no live channels to protect, and little time. See journal/archive-catch-up.md.
-func (s *OriginSpool) paceFetch() (delay time.Duration) {
+func (s *OriginSpool) paceFetch(size int) (delay time.Duration) {
 	if s.IsDraining() {
 		return 0
 	}
-	speed, now := catchUpSpeed, time.Now()
-	if s.isBusy.Load() {
-		speed = busyCatchUpSpeed
-	}
+	speed, now := selectCatchUpSpeed(time.Duration(s.queueDelay.Load())), time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	channelCount := max(len(s.channels), len(s.queues), minPacedChannelCount)
-	delay = max(s.nextFetchAt.Sub(now), 0) + media.TicksToDuration(chunkTicks)/time.Duration(speed*channelCount)
+	channelCount := max(len(s.channels), len(s.queues), 1)
+	interval := min(media.TicksToDuration(chunkTicks)/time.Duration(channelCount), time.Duration(max(size, minPacedSize))*time.Second/minBytesPerSecond)
+	delay = max(s.nextFetchAt.Sub(now), 0) + time.Duration(float64(interval)/speed)
 	s.nextFetchAt = now.Add(delay)
 	return delay
 }

@@ -52,7 +52,7 @@ func (s *OriginSpool) RegisterServices(server *wire.Server) {
 				answer = s.applyReport(conn, request.channels)
 			case typeFetch:
 				if fetched, file = s.readOldestChunk(ctx, conn, request.channelID); fetched != nil {
-					answer.key, answer.fetchDelay = fetched.key, s.paceFetch()
+					answer.key, answer.fetchDelay = fetched.key, s.paceFetch(len(file))
 				}
 			case typeRemove:
 				if fetched != nil && fetched.key == request.key && s.dequeueChunk(conn, fetched) {

@@ -65,8 +65,8 @@ type OriginSpool struct {
 	spool        spool
 	writeSlots   *semaphore.Weighted
 	hasArchivers atomic.Bool
-	// isBusy reports that the origin lacks spare CPU time.
-	isBusy atomic.Bool
+	// queueDelay is from ObserveQueueDelay.
+	queueDelay atomic.Int64
 	// copyFailureCount counts the consecutive failures of copyToPeer.
 	copyFailureCount    atomic.Int64
 	droppedSegmentCount prometheus.Counter
