@@ -10,7 +10,8 @@ import (
 //
 // Reading a request and writing its answer are due at fixed fractions of the loop's budget after the request's
 // arrival, and due tasks run oldest first. Until then they wait for their turn, where they cost less: an answer shares
-// a write with its media, and a read does not prolong a burst.
+// a write with its media, and a read does not prolong a burst. A connection's turn is one read and one write, also when it
+// is due. Only answers that have exceeded the budget leave without their media (journal/one-turn-per-connection.md).
 //
 // The classes of work share the processor by start-time fair queueing, so none can starve another, and each may use
 // all the time that the others leave.
@@ -95,8 +96,17 @@ func (l *Loop) SetHandshakeWaitLimit(limit time.Duration) {
 }
 
 // IsAheadOfQueue reports that the handler is being called ahead of the scheduled writes, to meet a deadline or while
-// they wait for the pacer. It should then write only what it has announced with ScheduleAnswer, and schedule the rest.
+// they wait for the pacer, or just before its own. It should then write only what it has announced with ScheduleAnswer, and schedule the rest.
 func (l *Loop) IsAheadOfQueue() bool { return l.isAheadOfQueue }
+
+// allowFullTurn lets a due task write all of its connection's output, if its request of time start is within the budget.
+// A separate write for the media would cost a busy loop more, and a player that awaits one part at a time would fall
+// further behind with each part.
+func (l *Loop) allowFullTurn(start time.Time) {
+	if l.isAheadOfQueue && l.now.Sub(start) < l.budget && l.CanAddMedia() {
+		l.isAheadOfQueue = false
+	}
+}
 
 // Delay returns the time for which the oldest event, scheduled write or unread input has waited.
 func (l *Loop) Delay() time.Duration {
@@ -193,7 +203,9 @@ func (l *Loop) selectTask() (selected workClass, task func(*Loop)) {
 	consider(setupClass, l.firstEvents.len() > 0, (*Loop).runFirstEvent)
 	consider(setupClass, slices.ContainsFunc(l.listeners, (*Listener).isReady), (*Loop).runAccepts)
 	consider(classEvent, l.events.len() > 0, (*Loop).runEvent)
-	consider(classBurst, l.scheduledWrites.len() > 0 && l.calculateWriteDelay(l.now) == 0, (*Loop).runScheduledWrite)
+	// On a saturated loop a burst never ends, so a deferred read waits only for the writes that were scheduled before it.
+	isReadOlder := l.queueDelay(&l.deferredReads) > l.queueDelay(&l.scheduledWrites)
+	consider(classBurst, l.scheduledWrites.len() > 0 && !isReadOlder && l.calculateWriteDelay(l.now) == 0, (*Loop).runScheduledWrite)
 	consider(classBurst, l.deferredReads.len() > 0, (*Loop).runDeferredRead)
 	consider(classClose, l.closedConns.len() > 0, (*Loop).runClose)
 	return selected, task

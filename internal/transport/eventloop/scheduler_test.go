@@ -164,3 +164,77 @@ func adoptSocketPair(t *testing.T, loop *Loop, arrival time.Time, config *tls.Co
 	require.NoError(t, loop.Adopt(conn, Socket{sockets[0], arrival}, config, handler))
 	return conn, sockets[1]
 }
+
+// turnRecorder records a handler's calls, and whether each was ahead of the queue.
+type turnRecorder struct {
+	*recordingHandler
+	name  string
+	calls *[]string
+}
+
+func (r turnRecorder) recordCall(kind string) {
+	if r.conn.loop.IsAheadOfQueue() {
+		kind += " ahead"
+	}
+	*r.calls = append(*r.calls, r.name+" "+kind)
+}
+
+func (r turnRecorder) HandleWritable() { r.recordCall("write") }
+
+func (r turnRecorder) HandleData(data []byte) int {
+	r.recordCall("read")
+	return len(data)
+}
+
+// openRecordedConn returns an established connection, and a function that makes input wait in its socket.
+func openRecordedConn(t *testing.T, loop *Loop, name string, calls *[]string) (conn *Conn, sendInput func()) {
+	conn, peer := adoptSocketPair(t, loop, loop.Now(), nil, turnRecorder{newRecordingHandler(), name, calls})
+	loop.runFirstEvent()
+	conn.remainingSetupEventCount = 0
+	return conn, func() {
+		_, err := unix.Write(peer, []byte("request"))
+		require.NoError(t, err)
+		conn.hasUnreadInput = true
+	}
+}
+
+func runAllTasks(loop *Loop) {
+	for loop.hasQueuedWork() {
+		loop.runTasks()
+	}
+}
+
+func TestDeferredReadWaitsOnlyForEarlierWrites(t *testing.T) {
+	loop, calls := newManualLoop(t), new([]string)
+	earlier, _ := openRecordedConn(t, loop, "earlier", calls)
+	reader, sendInput := openRecordedConn(t, loop, "reader", calls)
+	later, _ := openRecordedConn(t, loop, "later", calls)
+	earlier.ScheduleWrite()
+	sendInput()
+	loop.deferRead(reader, loop.now.Add(time.Millisecond))
+	loop.now = loop.now.Add(2 * time.Millisecond)
+	later.ScheduleWrite()
+	runAllTasks(loop)
+	require.Equal(t, []string{"earlier write", "reader read", "later write"}, *calls)
+}
+
+func TestQueuedInputSharesTheScheduledWrite(t *testing.T) {
+	loop, calls := newManualLoop(t), new([]string)
+	conn, sendInput := openRecordedConn(t, loop, "viewer", calls)
+	conn.ScheduleWrite()
+	sendInput()
+	loop.deferRead(conn, loop.now)
+	runAllTasks(loop)
+	require.Equal(t, []string{"viewer read ahead", "viewer write"}, *calls)
+}
+
+func TestDueReadIsAFullTurnOnlyWhileOtherRequestsHaveTime(t *testing.T) {
+	for age, expectedCall := range map[time.Duration]string{DefaultBudget / 2: "viewer read", DefaultBudget: "viewer read ahead"} {
+		loop, calls := newManualLoop(t), new([]string)
+		conn, sendInput := openRecordedConn(t, loop, "viewer", calls)
+		sendInput()
+		loop.deferRead(conn, loop.now.Add(-age))
+		runAllTasks(loop)
+		require.Equal(t, []string{expectedCall}, *calls)
+	}
+}

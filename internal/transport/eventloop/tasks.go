@@ -42,12 +42,15 @@ func (l *Loop) runUrgentWrites() {
 
 func (l *Loop) runAnswer() {
 	if next := l.answers.pop(); next.conn.answerStart.Equal(next.start) {
+		l.allowFullTurn(next.start)
+		next.conn.readBeforeWrite()
 		next.conn.notifyWritable()
 	}
 }
 
 func (l *Loop) runScheduledWrite() {
 	conn := popPrefetching(&l.scheduledWrites).conn
+	conn.readBeforeWrite()
 	conn.isWriteScheduled, conn.lastBurst, l.isAheadOfQueue = false, l.burstNumber, false
 	conn.notifyWritable()
 	if conn.isWriteScheduled {
@@ -66,7 +69,21 @@ func (l *Loop) runFirstEvent() {
 	l.firstEvents.pop().conn.handleEvent()
 }
 
-func (l *Loop) runEvent() { popPrefetching(&l.events).conn.handleEvent() }
+func (l *Loop) runEvent() {
+	next := popPrefetching(&l.events)
+	l.allowFullTurn(next.start)
+	next.conn.handleEvent()
+}
+
+// readBeforeWrite handles the connection's queued input without writing, so that its answers share the write that follows.
+func (c *Conn) readBeforeWrite() {
+	if l := c.loop; c.HasQueuedInput() {
+		wasAheadOfQueue := l.isAheadOfQueue
+		l.isAheadOfQueue = true
+		c.read()
+		l.isAheadOfQueue = wasAheadOfQueue
+	}
+}
 
 // isReadDeferrable reports whether conn has had its turn in the current burst. Its input is then most likely the
 // request for the next burst, and the last write of this one sets the tail latency.
@@ -103,9 +120,10 @@ func (l *Loop) addConditions(conn *Conn, added conditions, start time.Time) {
 }
 
 func (l *Loop) runDeferredRead() {
-	conn := popPrefetching(&l.deferredReads).conn
-	if conn.isReadDeferred = false; conn.hasUnreadInput {
-		conn.read()
+	next := popPrefetching(&l.deferredReads)
+	if next.conn.isReadDeferred = false; next.conn.hasUnreadInput {
+		l.allowFullTurn(next.start)
+		next.conn.read()
 	}
 }
 

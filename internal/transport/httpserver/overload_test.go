@@ -84,9 +84,17 @@ func TestOldRequestsAreAnsweredBeforeAnyMedia(t *testing.T) {
 	requirePlaylistsBeforeMedia(t, func(server *testServer) {
 		server.worker.SetBudget(eventloop.DefaultBudget)
 		for _, c := range server.worker.(*loopWorker).connections {
-			c.streams[0].start = c.streams[0].start.Add(-eventloop.DefaultBudget * 5 / 6)
+			c.streams[0].start = c.streams[0].start.Add(-eventloop.DefaultBudget)
 		}
 	})
+}
+
+func TestDueAnswerWithinTheBudgetOvertakesOthersWithItsMedia(t *testing.T) {
+	order := recordWriteOrder(t, func(server *testServer) {
+		last := server.worker.(*loopWorker).connections[4].streams[0]
+		last.start = last.start.Add(-time.Hour * 5 / 6)
+	})
+	require.Equal(t, []int{4, 9, 0, 5, 1, 6, 2, 7, 3, 8}, order)
 }
 
 func TestShorterBudgetAppliesToHeldRequests(t *testing.T) {
@@ -113,8 +121,13 @@ func (s *testServer) runWhenIdle(task func()) {
 	})
 }
 
-// requirePlaylistsBeforeMedia calls prepare on the worker while the requests are held.
 func requirePlaylistsBeforeMedia(t *testing.T, prepare func(*testServer)) {
+	order := recordWriteOrder(t, prepare)
+	require.True(t, slices.IsSorted(order), order)
+}
+
+// recordWriteOrder calls prepare on the worker while the requests are held. Connection N has the playlist N and the part N+5.
+func recordWriteOrder(t *testing.T, prepare func(*testServer)) []int {
 	const connectionCount = 5
 	server := startServerWithoutDueWork(t)
 	var playlists, parts []Stream
@@ -135,7 +148,7 @@ func requirePlaylistsBeforeMedia(t *testing.T, prepare func(*testServer)) {
 		server.run(func() { isDone = len(order) == 2*connectionCount })
 		return isDone
 	})
-	require.True(t, slices.IsSorted(order), order)
+	return order
 }
 
 // sourceFunc calls a function when its response is about to be written.
