@@ -64,6 +64,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | Recording | [Archive](archive.md) | How do two archivers write one recording? |
 | | [Replay](replay.md) | How are replays, clips and thumbnails served, and what do they cost live viewers? |
 | | [Origins' spool](origin-spool.md) | Who keeps what no archiver has? |
+| | [Catching up](archive-catch-up.md) | How do archivers return without stopping live channels? |
 | | [Replay usage](replay-usage.md) | How are replayed seconds counted once? |
 | | [Restreaming](restreaming.md) | Which node sends a show to other services? |
 | Edge | [Requests](edge-requests.md) | How is a held request answered? |

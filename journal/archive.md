@@ -60,7 +60,7 @@ of the disk writes: in the first profile, writing the spool was 28% of an archiv
   recording from the second while the other could not upload. Placeholders need sequence numbers, and nothing tells those of an unseen timeline. A recording that
   starts late is now numbered from 1,000,000, and earlier segments go in front.
 - **A full spool stayed full for 20 s after the store had returned.** Chunks without media, which keep the cues, counted against the same limit, and they wait for the other archiver. They now have their own.
-- **Listing the due reviews every 2 s** cost each archiver 0.5 requests a second, which is more than a channel. It now lists when it expects a review, and otherwise every 20 s.
+- **Listing the due reviews every 2 s** cost each archiver 0.5 requests a second, which is more than a channel. It now [lists every 20 s](bugs/hang-603-janitor-scans-the-catalog.md), and remembers the reviews in between.
 - **`time.Duration` for viewer time** overflows at 292 years, which 3,000,000 viewers reach in 51 minutes. It is a float of seconds.
 - **The checker's first run reported 20 parts of another rung.** A replay lists a lower rung where one has stopped, on purpose. The audit now counts that as a gap on the stopped rung.
 - **A new SeaweedFS server delays its second write by 19 s**, which first looked like a hang of the client. It also names Unix sockets in `/tmp` after its ports, so two servers in different network

@@ -114,3 +114,13 @@ func TestDamagedRootDoesNotUndoADeletion(t *testing.T) {
 	_, err := archive.New(store).ReadRecording(t.Context(), testID)
 	require.ErrorIs(t, err, archive.ErrDamaged)
 }
+
+func TestKnownIssueDamagedRootWithoutACopyIsNotRepaired(t *testing.T) {
+	store, log := archivetest.NewMemoryStore(), buildLog(9)
+	log.AppendEnd()
+	archivetest.Write(t, archive.New(store), testID, "shop", log.Records)
+	archivetest.DamageObject(t, store, "v1/recordings/"+testID.String())
+	_, err := archive.New(store).ReadRecording(t.Context(), testID)
+	require.ErrorIs(t, err, archive.ErrDamaged, "if the recording can be read, make this test assert that")
+	t.Skip("expected failure of LOSS-612: an ended recording has no copy of its root before its next review")
+}

@@ -21,10 +21,17 @@ The first version lacked that mark, and an independent test saw a short bill loo
 
 Leaving a damaged show out silently was rejected, because a bill would be wrong. Correcting one bit from the checksum would help with no other damage.
 
+**Ended shows.** No writer has their roots, so each review stores a copy among the media, where every release deletes it with them. A reader that meets damage takes the copy. It is provably current if
+the damaged root still has its checksum, or still has the bytes that give it. Otherwise a hold or a filled gap may have followed, so the recording is held and its usage is `incomplete`.
+A deletion removes the copy first. Writing the copy before each change was rejected: a deletion that loses to a hold would leave a copy that deletes the show.
+
+**Replay usage.** A changed digit gave a wrong bill. Each hour now has a checksum as a member, which the previous release ignores. A damaged hour keeps the usage `incomplete`, and the others keep counting.
+
 ## Cost
 
-None without damage. An ended show with a damaged root is not repaired, and never expires, because it may be held. A root that starts anew lacks an earlier hold.
+One more object and request for each review of an ended show, and one more request for a deletion. A root without a copy is not repaired, and never expires, because it may be held: that of a show that
+ended within the last minute or before the upgrade, or that has expired. A root that starts anew lacks an earlier hold.
 
 ## Tests
 
-`damage_test.go` in `internal/archive` and in `internal/control`, and `TestUnreadableFileIsEmptyAndCanBeReplaced` in `internal/archive/objectstore`.
+`replay_usage_test.go` in `internal/archive`, `damage_test.go` there and in `internal/control`, and `TestUnreadableFileIsEmptyAndCanBeReplaced` in `internal/archive/objectstore`.
