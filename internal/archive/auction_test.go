@@ -1,9 +1,7 @@
 package archive_test
 
 import (
-	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,28 +10,9 @@ import (
 	"vaselka/internal/media"
 )
 
-// addAuction gives each record four revisions of one cue, and returns the last state of all.
-func addAuction(records []*media.Record) (revisions []media.Cue) {
-	for _, record := range records {
-		firstIndex := max(len(revisions)-1, 0)
-		for range 4 {
-			if len(revisions) > 0 {
-				previous := &revisions[len(revisions)-1]
-				previous.EndDate, previous.EndReason = record.CaptureDate, media.CueUpdated
-			}
-			revisions = append(revisions, media.Cue{
-				ID: "lot", Revision: len(revisions) + 1, StartDate: record.CaptureDate, Duration: 24*time.Hour - record.CaptureDate.Sub(records[0].CaptureDate),
-				Attributes: []media.CueAttribute{{Name: media.CueDurationName, Value: "24h"}, {Name: "PRICE", Value: fmt.Sprint(len(revisions))}},
-			})
-		}
-		record.Cues = append([]media.Cue(nil), revisions[firstIndex:]...)
-	}
-	return revisions
-}
-
 func TestReplayReadsOnlyThePagesOfAnAuctionThatItShows(t *testing.T) {
 	store, records := archivetest.NewMemoryStore(), buildLog(600).Records
-	expected, destination := addAuction(records), archive.New(store)
+	expected, destination := archivetest.AddAuction(records), archive.New(store)
 	for start := 0; start < len(records); start += 50 {
 		archivetest.Write(t, destination, testID, "shop", records[start:start+50])
 	}
@@ -63,7 +42,7 @@ func TestReplayReadsOnlyThePagesOfAnAuctionThatItShows(t *testing.T) {
 func TestRevisionWhoseEndIsLostEndsAtTheNextOne(t *testing.T) {
 	destination, _ := archivetest.Open(t)
 	records := buildLog(3).Records
-	addAuction(records)
+	archivetest.AddAuction(records)
 	for _, record := range records[5:10] {
 		record.Cues = nil
 	}

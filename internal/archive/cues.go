@@ -141,7 +141,14 @@ func (r *Recording) selectCuePages(isNeeded func(pageReference) bool) []uint64 {
 }
 
 // readCues applies isSelected to the newest state of each revision.
-func (r *Recording) readCues(ctx context.Context, objects []uint64, isSelected func(*media.Cue) bool) (cues []media.Cue, _ error) {
+func (r *Recording) readCues(ctx context.Context, objects []uint64, isSelected func(*media.Cue) bool) ([]media.Cue, error) {
+	cues, err := r.resolveCues(ctx, objects, isSelected)
+	endReplacedRevisions(cues)
+	return slices.DeleteFunc(cues, func(cue media.Cue) bool { return !isSelected(&cue) }), err
+}
+
+// resolveCues returns the sorted revisions of objects and of the root, without most of the intermediate ones that isSelected rejects.
+func (r *Recording) resolveCues(ctx context.Context, objects []uint64, isSelected func(*media.Cue) bool) (cues []media.Cue, _ error) {
 	var set cueSet
 	for cuePage, err := range r.readPages(ctx, objects) {
 		if err != nil {
@@ -163,19 +170,20 @@ func (r *Recording) readCues(ctx context.Context, objects []uint64, isSelected f
 	slices.SortStableFunc(cues, func(a, b media.Cue) int {
 		return cmp.Or(a.StartDate.Compare(b.StartDate), cmp.Compare(a.Revision, b.Revision))
 	})
-	endReplacedRevisions(cues)
-	return slices.DeleteFunc(cues, func(cue media.Cue) bool { return !isSelected(&cue) }), nil
+	return cues, nil
 }
 
 // endReplacedRevisions ends each running revision where the next one of the sorted cues starts. The record that ended it may
 // be in a gap, or on a page that was not read. The next one can have a lower number if an earlier release has started a new timeline.
-func endReplacedRevisions(cues []media.Cue) {
+func endReplacedRevisions(cues []media.Cue) (ended []*media.Cue) {
 	successors := map[string]*media.Cue{}
 	for index := range slices.Backward(cues) {
 		cue := &cues[index]
 		if next := successors[cue.ID]; cue.EndReason == "" && next != nil && next.FirstStartDate().Equal(cue.FirstStartDate()) {
 			cue.EndDate, cue.EndReason = next.StartDate, media.CueUpdated
+			ended = append(ended, cue)
 		}
 		successors[cue.ID] = cue
 	}
+	return ended
 }

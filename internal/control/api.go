@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -291,5 +290,5 @@ func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(statusCode)
-	_ = json.NewEncoder(writer).Encode(value) // It fails only if the client has left.
+	_ = encodeResponse(writer, value) // It fails only if the client has left.
 }

@@ -118,7 +118,7 @@ func (a *API) listBroadcasts(request *http.Request, _ noBody) (list admin.Broadc
 		} else if err != nil {
 			return list, err
 		}
-		list.Broadcasts, cueCount = append(list.Broadcasts, broadcast), cueCount+len(broadcast.Cues)
+		list.Broadcasts, cueCount = append(list.Broadcasts, broadcast), cueCount+broadcast.CompressedCueCount
 	}
 	return list, nil
 }
@@ -210,15 +210,6 @@ func describeSummary(recording *archive.Recording) admin.Broadcast {
 		broadcast.Rungs = append(broadcast.Rungs, rung.Name)
 	}
 	return broadcast
-}
-
-func describeRecording(ctx context.Context, recording *archive.Recording) (admin.Broadcast, error) {
-	broadcast := describeSummary(recording)
-	cues, err := recording.ListCues(ctx)
-	for _, cue := range cues {
-		broadcast.Cues = append(broadcast.Cues, describeCue(cue))
-	}
-	return broadcast, err
 }
 
 func describeUsage(usage archive.Usage) admin.Usage {

@@ -28,6 +28,9 @@ type Broadcast struct {
 	EndReason *string    `json:"end_reason"`
 	// Cues has each revision of each cue.
 	Cues []Cue `json:"cues"`
+	// Only a control node sets CompressedCues, which it sends as the elements of an empty Cues. They are JSON, in the format of compress/flate.
+	CompressedCues     []byte `json:"-"`
+	CompressedCueCount int    `json:"-"`
 	Usage
 	// Rungs names those of which the archive has media.
 	Rungs []string `json:"rungs"`
