@@ -5,6 +5,7 @@ package etcd
 import (
 	"net/http"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +19,19 @@ import (
 
 //ci:extended the detection must precede the election timeout
 func TestKilledEtcdLeaderIsReplacedWithoutATimeout(t *testing.T) {
+	requireEarlyElection(t, (*launcher.Node).Kill)
+}
+
+//ci:extended the detection must precede the election timeout
+func TestSilentEtcdLeaderIsReplacedWithoutATimeout(t *testing.T) {
+	requireEarlyElection(t, func(leader *launcher.Node) {
+		time.Sleep(time.Second) // The members' streams of heartbeats start after they have become ready.
+		require.NoError(t, leader.Signal(syscall.SIGSTOP))
+		t.Cleanup(leader.Kill)
+	})
+}
+
+func requireEarlyElection(t *testing.T, stopLeader func(*launcher.Node)) {
 	controls := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(3)}).ListNodes(topology.RoleControl)
 	waitForLeader := func() (index int) {
 		require.Eventually(t, func() bool {
@@ -30,7 +44,7 @@ func TestKilledEtcdLeaderIsReplacedWithoutATimeout(t *testing.T) {
 		return index
 	}
 	index := waitForLeader()
-	controls[index].Kill()
+	stopLeader(controls[index])
 	controls = slices.Delete(controls, index, index+1)
 	waitForLeader()
 	require.Contains(t, harness.ReadTextFile(t, controls[0].LogPath)+harness.ReadTextFile(t, controls[1].LogPath), "the leader's process has ended")
