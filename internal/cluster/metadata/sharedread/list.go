@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// listReader runs one linearizable read of each table at a time. The requests that arrive meanwhile share the next one, which starts
+// listReader runs one linearizable read or count of each table at a time. The requests that arrive meanwhile share the next one, which starts
 // after all of them, and so is linearizable for each.
 type listReader struct {
 	mutex  sync.Mutex
@@ -18,8 +18,8 @@ type listReader struct {
 }
 
 type listKey struct {
-	prefix     string
-	isKeysOnly bool
+	prefix                  string
+	isKeysOnly, isCountOnly bool
 }
 
 // listQueue exists while runReads does. next is nil, or has not started.
@@ -41,10 +41,10 @@ type listRead struct {
 func (r *listReader) interceptRequest(ctx context.Context, message any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	request, _ := message.(*etcdserverpb.RangeRequest)
 	if !isTableRange(request.GetKey(), request.GetRangeEnd()) ||
-		!proto.Equal(request, &etcdserverpb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd, KeysOnly: request.KeysOnly}) {
+		!proto.Equal(request, &etcdserverpb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd, KeysOnly: request.KeysOnly, CountOnly: request.CountOnly}) {
 		return handle(ctx, message)
 	}
-	key := listKey{string(request.Key), request.KeysOnly}
+	key := listKey{string(request.Key), request.KeysOnly, request.CountOnly}
 	queue, read := r.joinRead(ctx, key, func(ctx context.Context) (any, error) { return handle(ctx, request) })
 	defer r.leaveRead(queue, read)
 	select {
