@@ -5,6 +5,8 @@ package control
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -29,26 +31,19 @@ func BenchmarkLeaderLoss(b *testing.B) {
 
 func measureLeaderLoss(b *testing.B, signal syscall.Signal) {
 	cluster := harness.StartCluster(b, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(5)})
-	tlsConfig := harness.LoadRoleCertificate(b, cluster, topology.RoleOrigin)
 	var all []time.Duration
 	for b.Loop() {
 		lost, _ := harness.DivideControls(b, cluster, true)
 		ctx, cancel := context.WithTimeout(b.Context(), 4*time.Second)
-		longest := make([]time.Duration, 20)
-		var tasks sync.WaitGroup
-		for index := range longest {
-			client := harness.NewEtcdClient(b, cluster, tlsConfig)
-			origin := topology.Node{Name: fmt.Sprint("origin-", len(all)+index), Role: topology.RoleOrigin, BootID: client.BootID()}
-			tasks.Go(func() { metadata.NewRegistration(client, origin).Run(ctx) })
-			tasks.Go(func() {
-				longest[index] = measureLongestWrite(ctx, client, fmt.Sprint("channel-", index))
-			})
-		}
+		waitForWrites := startWriters(ctx, b, cluster)
 		time.Sleep(1500 * time.Millisecond)
 		for _, control := range lost {
 			require.NoError(b, control.Signal(signal))
 		}
-		tasks.Wait()
+		var longest []time.Duration
+		for _, durations := range waitForWrites() {
+			longest = append(longest, slices.Max(durations))
+		}
 		cancel()
 		all = append(all, longest...)
 		fmt.Println(formatDurations(longest))
@@ -63,8 +58,38 @@ func measureLeaderLoss(b *testing.B, signal syscall.Signal) {
 	fmt.Println("all clients:", formatDurations(all))
 }
 
-// measureLongestWrite leaves out the first second, which has the handshakes.
-func measureLongestWrite(ctx context.Context, client *metadata.Client, key string) (longest time.Duration) {
+// BenchmarkStalledMembers pauses one of five members for 100 to 300 ms every 500 ms, as a busy host does. Pass -benchtime 1x.
+func BenchmarkStalledMembers(b *testing.B) {
+	cluster := harness.StartCluster(b, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(5)})
+	ctx, cancel := context.WithTimeout(b.Context(), 30*time.Second)
+	defer cancel()
+	before, waitForWrites := harness.SumControlMetrics(b, cluster), startWriters(ctx, b, cluster)
+	for wait.Sleep(ctx, 300*time.Millisecond) {
+		control := cluster.Nodes[rand.N(len(cluster.Nodes))]
+		require.NoError(b, control.Signal(syscall.SIGSTOP))
+		time.Sleep(100*time.Millisecond + rand.N(200*time.Millisecond))
+		require.NoError(b, control.Signal(syscall.SIGCONT))
+	}
+	const changesName = "etcd_server_leader_changes_seen_total"
+	durations := slices.Concat(waitForWrites()...)
+	fmt.Printf("%d writes: %s, %.0f elections\n", len(durations), formatDurations(durations), (harness.SumControlMetrics(b, cluster)[changesName]-before[changesName])/5)
+}
+
+// startWriters runs 20 origins until ctx ends. Its result returns the durations of each one's writes.
+func startWriters(ctx context.Context, b *testing.B, cluster *launcher.Cluster) func() [][]time.Duration {
+	durations, tlsConfig := make([][]time.Duration, 20), harness.LoadRoleCertificate(b, cluster, topology.RoleOrigin)
+	var tasks sync.WaitGroup
+	for index := range durations {
+		client := harness.NewEtcdClient(b, cluster, tlsConfig)
+		origin := topology.Node{Name: fmt.Sprint("origin-", client.BootID()), Role: topology.RoleOrigin, BootID: client.BootID()}
+		tasks.Go(func() { metadata.NewRegistration(client, origin).Run(ctx) })
+		tasks.Go(func() { durations[index] = measureWrites(ctx, client, fmt.Sprint("channel-", index)) })
+	}
+	return func() [][]time.Duration { tasks.Wait(); return durations }
+}
+
+// measureWrites leaves out the first second, which has the handshakes.
+func measureWrites(ctx context.Context, client *metadata.Client, key string) (durations []time.Duration) {
 	states, firstTime := metadata.NewTable[paddedState](client, "logs"), time.Now().Add(time.Second)
 	for entry := (metadata.Entry[paddedState]{}); wait.Sleep(ctx, 20*time.Millisecond); {
 		startedAt := time.Now()
@@ -74,8 +99,8 @@ func measureLongestWrite(ctx context.Context, client *metadata.Client, key strin
 			}
 		}
 		if startedAt.After(firstTime) {
-			longest = max(longest, time.Since(startedAt))
+			durations = append(durations, time.Since(startedAt))
 		}
 	}
-	return longest
+	return durations
 }
