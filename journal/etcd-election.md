@@ -24,3 +24,24 @@ an election at any time, and etcd's reads use no lease.
 It gains nothing when a machine loses power or is cut off, because no refusal arrives.
 
 On 12 machines with five members, a zone loss that included the leader then had a delivery p99 of 229 ms.
+
+## A large process refuses late, and a lost write waited longer than the election
+
+With 1,500 nodes on 250 machines, takeovers waited 200 to 500 ms for each write after the leader's zone was killed. The members' logs had three causes.
+
+| Time after the kill | Cause |
+|---|---|
+| 0 to 200 ms | The leader was silent, and its connections were open. The kernel frees a process's memory, here 750 MiB, before its sockets. |
+| To 430 ms | Its 4,600 sockets were closed, and the Raft port refused only at the end. The election began then. |
+| After that | A write that had been forwarded to the leader was repeated only after the client's hedge delay and a read. That read asked the members in turn, 200 ms apart, and two were silent. |
+
+The heartbeats between members, and the failure of waiting writes at a change of the leader, existed for regions only. Both now run everywhere, with a silence of 150 ms in one region. A member does not count its own stall
+as silence, and does not wait for the campaign of one that is silent too. An origin asks all members at once when a write is overdue; other roles have only one connection, and more handshakes would add to an overload.
+
+`BenchmarkLeaderLoss` stops the leader and one more of five members under 20 writers, and takes each writer's longest write.
+
+Failing the waiting writes, alone, took the median after a kill from 211 to 39 ms, and p99 from 257 to 70, in eight kills each.
+
+**The cost is false elections.** We had rejected a short timeout for that reason. In `BenchmarkStalledMembers`, a random member stops for 100 to 300 ms twice a second. In one run of 30 s each, that caused 10 elections instead of none,
+and writes were no slower: p99 was 174 ms instead of 185, and the longest 238 instead of 310. An election now costs less than the rest of such a stall. The heartbeats took about 1% of a core per member.
+This has not run on many machines.
