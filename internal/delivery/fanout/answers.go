@@ -11,9 +11,6 @@ import (
 // answerDelay is how long a result waits for those of the barrier's other channels, so that they share a message.
 const answerDelay = 2 * time.Millisecond
 
-// maxOfferingDelay is the queue delay from which a writer offers no direct subscription, which would cost it a handshake and a window.
-const maxOfferingDelay = 4 * partlog.SaturatedDelay
-
 // barrierAnswer collects the results for one barrier of a child.
 type barrierAnswer struct {
 	child      link
@@ -68,7 +65,8 @@ func (t *tree) addRootResult(now time.Duration, answer *barrierAnswer, result ba
 			state.isSuspended = result.IsSuspended
 		}
 		result.Writer = ""
-		if !result.IsSuspended && result.QueueDelay < maxOfferingDelay && t.canAcceptEdge(result.channel, subscriptionRequest{}) {
+		// A direct subscription costs the writer a handshake and a window.
+		if !isOverloaded(result.Confirmation) && t.canAcceptEdge(result.channel, subscriptionRequest{}) {
 			result.Writer = t.self.Name
 		}
 	}

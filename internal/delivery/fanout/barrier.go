@@ -195,14 +195,14 @@ func (t *tree) handleBarrierResults(now time.Duration, sender *parent, received 
 func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *parent, start time.Duration, result barrierResult) {
 	confirmation := result.Confirmation
 	isWriterBusy := confirmation.Status == partlog.BarrierUnavailable && !confirmation.HasOnlyHistory && confirmation.QueueDelay > 0
-	if isWriterBusy && state.route.parent == nil && start >= state.route.startedAt { // No other node would pass the barrier.
+	if isWriterBusy && isOverloaded(confirmation) && state.route.parent == nil && start >= state.route.startedAt { // No other node would pass the barrier.
 		t.adoptParent(now, state, passedProbe{sender: sender, offeredWriter: confirmation.Writer, upstreamRoundTrip: result.upstreamRoundTrip})
 	}
 	if route := &state.route; sender == route.parent {
 		route.answeredAt, route.answeredStart = now, max(route.answeredStart, start)
 		t.allowOwnDelay(now, route)
 	}
-	state.observeQueueDelay(now, start, confirmation)
+	state.observeQueueDelay(now, start, sender, confirmation)
 	switch confirmation.Status {
 	case partlog.BarrierUnavailable:
 		if !confirmation.HasOnlyHistory {

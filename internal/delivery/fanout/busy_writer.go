@@ -13,6 +13,8 @@ import (
 const (
 	// queueDelayFactor is the number of queues in which a barrier waits.
 	queueDelayFactor = 10
+	// overloadedDelay is the queue delay with which barriers expire. A writer that works also reports a shorter one if its host stalls it.
+	overloadedDelay = 4 * partlog.SaturatedDelay
 	// suspendedBarrierInterval is the least interval of a suspended channel, whose next record ends it.
 	suspendedBarrierInterval = 10 * barrierInterval
 	// suspendedRoundTripCount of its round trips separate a suspended channel's barriers, if that is longer.
@@ -24,6 +26,11 @@ const (
 	maxQueuedDuration = 8 * time.Second
 )
 
+// isOverloaded reports that the channel cannot play whatever its path, so that less work matters more than a quick change of parent.
+func isOverloaded(confirmation partlog.Confirmation) bool {
+	return confirmation.IsSuspended || confirmation.QueueDelay >= overloadedDelay
+}
+
 // calculateAllowance returns the time by which an origin's results may be late, after one with queueDelay has taken roundTrip.
 func calculateAllowance(queueDelay, roundTrip time.Duration) time.Duration {
 	allowance := min(queueDelayFactor*queueDelay, linkOptions.SilenceTimeout)
@@ -34,7 +41,7 @@ func calculateAllowance(queueDelay, roundTrip time.Duration) time.Duration {
 }
 
 // observeQueueDelay keeps a child with a parent that is slow only for lack of CPU time at the origins.
-func (c *channel) observeQueueDelay(now, start time.Duration, confirmation partlog.Confirmation) {
+func (c *channel) observeQueueDelay(now, start time.Duration, sender *parent, confirmation partlog.Confirmation) {
 	if confirmation.QueueDelay == 0 {
 		return
 	}
@@ -48,8 +55,8 @@ func (c *channel) observeQueueDelay(now, start time.Duration, confirmation partl
 	} else if c.isTooLate(now) {
 		allowance += c.getLateBarrierInterval()
 	}
-	// The result of another path counts too. Which path is faster is then a matter of chance, and a move would cost the writer a window.
-	if c.route.parent != nil {
+	// In an overload, the result of another path counts too. Which is faster is then a matter of chance, and a move would cost the writer a window.
+	if sender == c.route.parent || c.route.parent != nil && isOverloaded(confirmation) {
 		c.route.excusedUntil = max(c.route.answeredAt, c.route.startedAt) + barrierInterval + allowance
 	}
 }

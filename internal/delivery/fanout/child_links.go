@@ -141,7 +141,7 @@ func (n *Node) handleChildMessage(child link, received message) {
 		unflushed := n.runStep(func(tree *tree, now time.Duration) {
 			tree.addRootResult(now, answer, barrierResult{channel: channel, Confirmation: confirmation})
 		})
-		if confirmation.QueueDelay == 0 {
+		if !isOverloaded(confirmation) {
 			unflushed.flush()
 		} else if len(unflushed) > 0 {
 			go unflushed.flush() // The log's backlog does not wait for the system call, and the child's further results share it.

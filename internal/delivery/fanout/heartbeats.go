@@ -8,7 +8,7 @@ import (
 )
 
 // Heartbeats are most of the traffic of a link whose channels are suspended, and a link that times out only for lack of CPU time costs
-// a handshake and its windows. Both ends therefore slow down while the results on a near link report a queue delay. Each end announces its
+// a handshake and its windows. Both ends therefore slow down while the results on a near link report an overload. Each end announces its
 // interval in its barrier messages. An earlier release announces none, and gets the default.
 
 const (
@@ -19,7 +19,7 @@ const (
 
 // selectHeartbeatInterval returns the interval that a parent announces with results.
 func selectHeartbeatInterval(results []barrierResult) time.Duration {
-	if slices.ContainsFunc(results, func(result barrierResult) bool { return result.QueueDelay > 0 }) {
+	if slices.ContainsFunc(results, func(result barrierResult) bool { return isOverloaded(result.Confirmation) }) {
 		return slowHeartbeatInterval
 	}
 	return linkOptions.HeartbeatInterval

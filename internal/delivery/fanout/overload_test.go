@@ -23,6 +23,16 @@ func TestEdgesOfAWriterThatLacksCPUTimeProbeNoOtherNode(t *testing.T) {
 	}
 }
 
+func TestQueueDelayOfTheNextWriterDoesNotDelayTheFailover(t *testing.T) {
+	for _, directEdgeLimit := range []int{0, 2} {
+		forEachSeed(t, 10, func(t *testing.T, seed uint64) {
+			s := startCluster(t, seed, directEdgeLimit, 2, 2)
+			s.writer.pausedUntil, s.queueDelay = s.now+time.Hour, overloadedDelay/2
+			requireRecoveryAfterTakeover(s, 400*time.Millisecond)
+		})
+	}
+}
+
 func TestStarvedRelayProbesNoOtherOrigin(t *testing.T) {
 	forEachSeed(t, 10, func(t *testing.T, seed uint64) {
 		s := startCluster(t, seed, 0, 1, 2)
