@@ -63,6 +63,9 @@ func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
 		s.timelyCount = 0
 	}
 	n.stalls.record(timerDelay, now)
+	if n.shedding.suspendedCount > 0 { // Processes that share cores wait in the kernel, and would each resume channels until all are late.
+		s.samples[0] += timerDelay
+	}
 	sorted := s.samples
 	median := selectMedian(sorted[:])
 	s.delay = max(median, s.calculateStallDelay(now-taskDelay))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -24,6 +25,8 @@ const (
 	marginShare, maxMarginDuration = 0.05, 30 * time.Second
 	// minRunningCount channels cost too little to be the cause of an overload.
 	minRunningCount = 4
+	// A channel is minor at a node that writes or stores another with minorAudienceRatio times its audience.
+	minorAudienceRatio = 4
 	// suspendedProbeInterval is below adoptionDelay.
 	suspendedProbeInterval = failureTimeout
 )
@@ -107,11 +110,11 @@ func (n *Node) adjustSuspensions() {
 	case n.isSaturated():
 		// While the queues shrink quickly, the last step has been enough.
 		if now-s.suspendedAt >= sheddingInterval && (delay > s.suspensionDelay*2/3 || now-s.suspendedAt > ProgressTimeout) {
-			share := min(minSuspendedShare*float64(delay)/float64(SaturatedDelay), maxSuspendedShare)
+			share := minSuspendedShare * float64(delay) / float64(SaturatedDelay)
 			if s.resumedAt > s.suspendedAt {
 				s.marginCount = len(running) - calculateShare(marginShare, len(running))
 			}
-			setSuspended(running[max(len(running)-calculateShare(share, len(running)), min(len(running), minRunningCount)):], true)
+			setSuspended(running[max(len(running)-calculateShare(share, len(running)), n.countProtectedChannels(running)):], true)
 			s.suspendedAt, s.suspensionDelay, s.resumedShare = now, delay, 0
 		}
 	case delay < SaturatedDelay/2 && now-s.suspendedAt >= sheddingInterval:
@@ -135,6 +138,25 @@ func (n *Node) adjustSuspensions() {
 			setSuspended(suspended[:1], false)
 		}
 	}
+}
+
+// countProtectedChannels returns the number of running channels that one step must not suspend. Minor channels have no such protection:
+// while they go step by step, the backlog of the most watched ones grows. They also lose that of minRunningCount after the first step.
+func (n *Node) countProtectedChannels(running []*channel) int {
+	largestCount := 0.0
+	for _, c := range n.channels {
+		if c.replica != nil || c.writer != nil {
+			largestCount = max(largestCount, c.estimateViewerCount())
+		}
+	}
+	majorCount := sort.Search(len(running), func(index int) bool {
+		return minorAudienceRatio*max(running[index].estimateViewerCount(), 1) < largestCount
+	})
+	count := min(majorCount, max(minRunningCount, len(running)-calculateShare(maxSuspendedShare, len(running))))
+	if n.shedding.suspendedCount == 0 {
+		return max(count, min(len(running), minRunningCount))
+	}
+	return count
 }
 
 func calculateShare(share float64, count int) int { return int(math.Ceil(share * float64(count))) }

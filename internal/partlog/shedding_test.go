@@ -173,3 +173,46 @@ func TestBurstAtTheReturnOfAZoneSuspendsNoChannel(t *testing.T) {
 	}
 	require.Positive(t, c.node(1).CountSuspendedChannels(), "the burst is too short to matter")
 }
+
+// startWritersWithAudiences returns a node that writes 20 channels, of which the first two have topViewerCount viewers and the others 10.
+func startWritersWithAudiences(t *testing.T, topViewerCount int) (*largeCluster, *Node) {
+	c := startLargeCluster(t, 3, 20)
+	c.markWritersAsCommitted()
+	c.runWithQueueDelay(2*ProgressTimeout, 0)
+	running, _ := c.node(0).rankWriters()
+	for index, written := range running {
+		if written.observeViewerCount(10); index < 2 {
+			written.observeViewerCount(topViewerCount)
+		}
+	}
+	return c, c.node(0).Node
+}
+
+func TestOnlyMinorChannelsYieldAtOnceAndBelowTheMinimum(t *testing.T) {
+	for topViewerCount, expectedCounts := range map[int][2]int{20: {10, minRunningCount}, 100: {minRunningCount, 2}} {
+		c, n := startWritersWithAudiences(t, topViewerCount)
+		for n.CountSuspendedChannels() == 0 {
+			c.runWithQueueDelay(TickInterval, 10*SaturatedDelay)
+		}
+		firstCount := 20 - n.CountSuspendedChannels()
+		c.runWithQueueDelay(2*ProgressTimeout, 10*SaturatedDelay)
+		require.Equal(t, expectedCounts, [2]int{firstCount, 20 - n.CountSuspendedChannels()}, "with %d viewers", topViewerCount)
+	}
+}
+
+func TestNodeThatWaitsForACoreResumesNoChannel(t *testing.T) {
+	c, n := startWritersWithAudiences(t, 10)
+	c.runWithQueueDelay(ProgressTimeout, 10*SaturatedDelay)
+	c.runWithQueueDelay(pingInterval, 0)
+	suspendedCount := n.CountSuspendedChannels()
+	require.Positive(t, suspendedCount)
+	for range ProgressTimeout / TickInterval {
+		for _, other := range c.nodes {
+			other.ObserveQueueDelay(SaturatedDelay*3/4, 0)
+		}
+		c.runFor(TickInterval)
+	}
+	require.GreaterOrEqual(t, n.CountSuspendedChannels(), suspendedCount-1)
+	c.runWithQueueDelay(3*ProgressTimeout, 0)
+	require.Zero(t, n.CountSuspendedChannels())
+}
