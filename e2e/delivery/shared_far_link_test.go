@@ -75,8 +75,9 @@ func TestPassThroughShowDoesNotBlockAFarLink(t *testing.T) {
 	require.Greater(t, timelyCount, farPartCount*8/10)
 }
 
+//ci:extended it limits the share of late parts
 //ci:cores 4
-func TestKnownIssueRunningDealsFillAFarLink(t *testing.T) {
+func TestRunningDealsDoNotFillAFarLink(t *testing.T) {
 	cluster := startFarEdges(t, narrowFarLink)
 	if cluster == nil {
 		return
@@ -94,5 +95,6 @@ func TestKnownIssueRunningDealsFillAFarLink(t *testing.T) {
 			}
 		}
 	}, channels...)
-	harness.ExpectKnownIssue(t, "HANG-610", harness.DescribeViolation(timelyCount < farPartCount/2, "%d of %d parts were timely in a show without deals", timelyCount, farPartCount))
+	t.Logf("%d of %d parts were timely in a show without deals", timelyCount, farPartCount)
+	require.Greater(t, timelyCount, farPartCount*8/10)
 }

@@ -23,9 +23,9 @@ const (
 
 // subscription is one child's interest in one channel.
 type subscription struct {
-	child            link
-	isEdge, hasLanes bool
-	liveRungs        media.RungSet
+	child                         link
+	isEdge, hasLanes, expandsCues bool
+	liveRungs                     media.RungSet
 	// deferredFetches are the payloads that the child asked for before this node had them.
 	deferredFetches []payloadID
 }
@@ -62,7 +62,7 @@ func (t *tree) subscribeChild(now time.Duration, state *channel, child link, req
 		child.send(message{messageType: typeRefused, channel: state.name, skipCount: t.countRefusal(now, state)})
 		return
 	}
-	added := &subscription{child: child, isEdge: request.isEdge, hasLanes: request.hasLanes, liveRungs: liveRungs}
+	added := &subscription{child: child, isEdge: request.isEdge, hasLanes: request.hasLanes, expandsCues: request.expandsCues, liveRungs: liveRungs}
 	state.subscriptions = append(state.subscriptions, added)
 	startIndex, _ := state.window.Search(request.knownStart)
 	endIndex, _ := state.window.Search(request.knownEnd)
@@ -135,12 +135,18 @@ func (c *channel) forwardRecords(added []*media.Record, isLive bool) {
 
 // pushRecord sends a record with the live rungs that may share its message, and defers the others.
 func (c *channel) pushRecord(record *media.Record) {
-	pushed := message{messageType: typeRecord, channel: c.name, records: []*media.Record{record}, shedRungs: c.getShedRungs()}
+	withAllCues := message{messageType: typeRecord, channel: c.name, records: []*media.Record{record}, shedRungs: c.getShedRungs()}
+	withChangedCues := withAllCues
 	if header := c.window.abbreviate(&record.Header); header != nil {
-		pushed.records[0], pushed.isAbbreviated = &media.Record{Header: *header, Payload: record.Payload, OmittedRungs: record.OmittedRungs}, true
+		withAllCues.records[0], withAllCues.isAbbreviated = &media.Record{Header: *header, Payload: record.Payload, OmittedRungs: record.OmittedRungs}, true
+		withChangedCues = c.window.omitKnownCues(withAllCues)
 	}
 	missingRungs, allRungs := record.MissingRungs(), (&media.Record{Header: record.Header}).MissingRungs()
 	for _, s := range c.subscriptions {
+		pushed := withAllCues
+		if s.expandsCues {
+			pushed = withChangedCues
+		}
 		rungs := s.liveRungs & allRungs &^ (missingRungs & pushed.shedRungs)
 		if pushed.promisedRungs = rungs; !s.hasLanes {
 			pushed.promisedRungs &= missingRungs

@@ -72,8 +72,9 @@ type message struct {
 	omittedRungs media.RungSet
 	// promisedRungs, in typeRecord, will follow unasked. shedRungs are those that the parent does not receive in time.
 	promisedRungs, shedRungs media.RungSet
-	// isAbbreviated reports that the header of typeRecord needs Window.expand.
+	// isAbbreviated reports that the header of typeRecord needs Window.expand, with cueRuns.
 	isAbbreviated bool
+	cueRuns       []cueRun
 	// records is set in typeHeaders, and has one element in typeRecord, and in typePayload until it is encoded.
 	records []*media.Record
 	// timeline and payloadBytes are set in a decoded typePayload.
@@ -117,6 +118,8 @@ type subscriptionRequest struct {
 	isEdge     bool
 	// hasLanes asks for each rung's payloads in their own lane.
 	hasLanes bool
+	// expandsCues reports that the child knows message.cueRuns. An earlier release does not.
+	expandsCues bool
 }
 
 // visitFields defines the encoding of everything but messageType and a record's payload.
@@ -138,6 +141,7 @@ func (m *message) visitFields(f *codec.Fields) {
 	f.Bool(15, &m.isAbbreviated)
 	codec.Uint(f, 16, &m.timeline)
 	f.Duration(17, &m.heartbeatInterval, time.Millisecond)
+	codec.List(f, 18, &m.cueRuns, (*cueRun).visitFields)
 }
 
 func (r *barrierResult) visitFields(f *codec.Fields) {
@@ -160,6 +164,7 @@ func (r *subscriptionRequest) visitFields(f *codec.Fields) {
 	f.Bool(3, &r.isFallback)
 	f.Bool(4, &r.isEdge)
 	f.Bool(5, &r.hasLanes)
+	f.Bool(6, &r.expandsCues)
 }
 
 // encode returns the slices of the message's body. A record's payload is not copied.

@@ -187,7 +187,7 @@ func (t *tree) subscribeEarly(now time.Duration, state *channel) {
 
 func (t *tree) sendSubscription(now time.Duration, state *channel, target *parent) {
 	isEdge := t.self.Role == topology.RoleEdge
-	request := subscriptionRequest{isEdge: isEdge, isFallback: state.route.isFallback || isEdge && state.route.parent == nil && !target.isRelay(), hasLanes: target.hasLanes}
+	request := subscriptionRequest{isEdge: isEdge, isFallback: state.route.isFallback || isEdge && state.route.parent == nil && !target.isRelay(), hasLanes: target.hasLanes, expandsCues: true}
 	if listed, _ := media.SelectListedRecords(state.window); len(listed) > 0 {
 		last := listed[len(listed)-1]
 		request.knownStart, request.knownEnd = listed[0].Position, media.Position{Sequence: last.Sequence, Part: last.Part + 1}

@@ -14,7 +14,7 @@ const maxEarlyPayloadCount = 50
 // handleRecord adds a pushed record. The rungs that it lacks follow in typePayload, or need a fetch.
 func (t *tree) handleRecord(now time.Duration, state *channel, received message) {
 	record, source := received.records[0], state.route.subscribedTo
-	if received.isAbbreviated && !state.window.expand(&record.Header) {
+	if received.isAbbreviated && !state.window.expand(&record.Header, received.cueRuns) {
 		// The record belongs to a subscription that ended with its window. The next one starts with full headers.
 		t.sendSubscription(now, state, source)
 		return

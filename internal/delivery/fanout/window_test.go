@@ -119,8 +119,8 @@ func TestAbbreviatedHeaderExpandsToTheOriginal(t *testing.T) {
 			continue
 		}
 		require.Empty(t, header.InitSections)
-		require.False(t, Window(log.Records[:index-1]).expand(header))
-		require.True(t, Window(log.Records[:index]).expand(header))
+		require.False(t, Window(log.Records[:index-1]).expand(header, nil))
+		require.True(t, Window(log.Records[:index]).expand(header, nil))
 		require.Equal(t, record.Header, *header)
 	}
 	require.Equal(t, []int{0, 10}, fullIndexes)
