@@ -63,13 +63,13 @@ func (w Window) expand(header *media.Header, cueRuns []cueRun) (isExpanded bool)
 	return isExpanded
 }
 
-// omitKnownCues returns pushed, which has an abbreviated header, without the cues of that header's predecessor.
+// omitKnownCues returns pushed, which has an abbreviated header, without the cues of that header's predecessor. It also omits the
+// ResumeState, which only a writer reads, from the stores.
 func (w Window) omitKnownCues(pushed message) message {
-	if record := *pushed.records[0]; len(record.Cues) > 0 {
-		previous, _ := w.findAbbreviationBase(&record.Header)
-		record.Cues, pushed.cueRuns = abbreviateCues(previous.Cues, record.Cues)
-		pushed.records = []*media.Record{&record}
-	}
+	record := *pushed.records[0]
+	previous, _ := w.findAbbreviationBase(&record.Header)
+	record.Cues, pushed.cueRuns = abbreviateCues(previous.Cues, record.Cues)
+	record.ResumeState, pushed.records = nil, []*media.Record{&record}
 	return pushed
 }
 
