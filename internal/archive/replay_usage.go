@@ -167,7 +167,8 @@ func (a *Archive) ListReplayUsage(ctx context.Context, channelID uint64, startDa
 			continue
 		} else if err != nil {
 			return nil, err
-		} else if len(month.damagedHours) > 0 {
+		}
+		if len(month.damagedHours) > 0 {
 			damageErr = fmt.Errorf("%s has %d damaged hours: %w", entry.Key, len(month.damagedHours), ErrDamaged)
 		}
 		hours = slices.AppendSeq(hours, maps.Values(month.hours))

@@ -23,15 +23,15 @@ func (r *Recording) storeRootCopy(ctx context.Context) error {
 // readRootCopy returns the state whose first change replaces a damaged root, or nil if there is no usable copy. Unless the damaged bytes
 // show that the copy is current, the recording is held and its usage is incomplete, because a hold or a filled gap may have followed.
 func (a *Archive) readRootCopy(ctx context.Context, id RecordingID) (*Recording, error) {
+	recording := &Recording{ID: id, archive: a}
 	data, _, err := a.store.Get(ctx, id.getRootCopyKey())
-	if errors.Is(err, ErrNotFound) {
+	if err == nil {
+		err = decodeObject(data, recording.visitFields)
+	}
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
-	}
-	recording := &Recording{ID: id, archive: a}
-	if decodeObject(data, recording.visitFields) != nil {
-		return nil, nil
 	}
 	damaged, err := a.readDamagedRoot(ctx, id)
 	if err != nil {
