@@ -130,12 +130,20 @@ func (n *Node) adjustSuspensions() {
 		if setSuspended(suspended[:count], false); count > 0 {
 			s.resumedAt = now
 		}
+		exchangeChannels(running, suspended[count:])
 	default:
 		s.resumedShare = 0
-		// An exchange interrupts a broadcast, so it is worth only a large difference.
-		if last := len(running) - 1; last >= 0 && len(suspended) > 0 && suspended[0].estimateViewerCount() > 2*running[last].estimateViewerCount() {
-			setSuspended(running[last:], true)
-			setSuspended(suspended[:1], false)
+		exchangeChannels(running, suspended)
+	}
+}
+
+// exchangeChannels lets suspended channels that have gained viewers replace running ones. An exchange interrupts a broadcast, so it is
+// worth only a large difference.
+func exchangeChannels(running, suspended []*channel) {
+	for index := range min(calculateShare(maxResumedShare, len(running)), len(suspended)) {
+		if replaced := running[len(running)-1-index]; suspended[index].estimateViewerCount() > 2*replaced.estimateViewerCount() {
+			replaced.writer.setSuspended(true)
+			suspended[index].writer.setSuspended(false)
 		}
 	}
 }

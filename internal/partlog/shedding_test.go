@@ -216,3 +216,16 @@ func TestNodeThatWaitsForACoreResumesNoChannel(t *testing.T) {
 	c.runWithQueueDelay(3*ProgressTimeout, 0)
 	require.Zero(t, n.CountSuspendedChannels())
 }
+
+func TestSuspendedChannelThatGainsViewersRunsDespiteTheMargin(t *testing.T) {
+	c, n := startWritersWithAudiences(t, 10)
+	c.runWithQueueDelay(ProgressTimeout, 10*SaturatedDelay)
+	c.runWithQueueDelay(ProgressTimeout, busyDelay)
+	running, suspended := n.rankWriters()
+	n.shedding.marginCount = len(running)
+	watched := suspended[len(suspended)-1]
+	watched.observeViewerCount(1000)
+	c.runWithQueueDelay(2*pingInterval, busyDelay)
+	require.False(t, watched.writer.isSuspended)
+	require.Equal(t, len(suspended), n.CountSuspendedChannels())
+}
