@@ -11,6 +11,10 @@ import (
 // maxBarrierCount bounds the barriers that wait at one writer. Further ones are unavailable at once.
 const maxBarrierCount = 4096
 
+// minSheddingDelay is the least queue delay that children are told while a member has suspended channels. Such a node runs at its limit,
+// so its delay can rise faster than it is reported, and every child's search for another parent would add to that.
+const minSheddingDelay = 3 * SaturatedDelay
+
 // barrierState is the part of a Writer that proves that it is still the writer. Barriers share rounds of probes, and
 // only one round is started ahead of its interval, so the traffic to the stores does not grow with the requests.
 type barrierState struct {
@@ -62,17 +66,28 @@ func (w *Writer) startBarrier(reply func(Confirmation)) {
 	w.barrierAt = w.node.readClock()
 	if isSuspended := w.isSuspended && !w.isFrozen() && !w.isStalled(); isSuspended || w.lacksQuorumAndSuccessor() {
 		reply(Confirmation{
-			Status: BarrierUnavailable, HasOnlyHistory: true, IsSuspended: isSuspended, QueueDelay: w.getQueueDelay(),
+			Status: BarrierUnavailable, HasOnlyHistory: true, IsSuspended: isSuspended, QueueDelay: w.selectReportedDelay(),
 			ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence,
 		})
 		return
 	}
 	if !w.canAnswerBarriers() && !w.hasOnlyHistory() || len(w.barriers) == maxBarrierCount {
-		reply(Confirmation{Status: BarrierUnavailable, QueueDelay: w.getQueueDelay()})
+		reply(Confirmation{Status: BarrierUnavailable, QueueDelay: w.selectReportedDelay()})
 		return
 	}
 	w.barriers = append(w.barriers, barrier{round: w.round + 1, deadline: w.node.readClock() + barrierTimeout, reply: reply})
 	w.answerBarriers()
+}
+
+func (w *Writer) selectReportedDelay() time.Duration {
+	isShedding := w.node.shedding.suspendedCount > 0 || slices.ContainsFunc(w.followers, func(f *follower) bool {
+		p := w.node.peersByName[f.Name]
+		return w.node.isSlowButAlive(p) && p.cpuState == cpuShedding
+	})
+	if isShedding {
+		return max(w.getQueueDelay(), minSheddingDelay)
+	}
+	return w.getQueueDelay()
 }
 
 // findNewestServed returns the header of the channel's last committed record, or nil if the writer knows of none.
@@ -97,7 +112,7 @@ func (w *Writer) lacksQuorumAndSuccessor() bool {
 
 // buildConfirmation returns the result of a barrier whose round is confirmed.
 func (w *Writer) buildConfirmation() Confirmation {
-	result := Confirmation{QueueDelay: w.getQueueDelay(), ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence}
+	result := Confirmation{QueueDelay: w.selectReportedDelay(), ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence}
 	if newest := w.findNewestServed(); newest != nil {
 		result.Status, result.Position, result.IsUnlisted = BarrierConfirmed, newest.Position, w.isNewestServedUnlisted()
 	} else {
@@ -172,7 +187,7 @@ func (w *Writer) tickBarriers() {
 // failBarriers answers the oldest count barriers as unavailable.
 func (w *Writer) failBarriers(count int) {
 	for _, pending := range w.barriers[:count] {
-		pending.reply(Confirmation{Status: BarrierUnavailable, QueueDelay: w.getQueueDelay()})
+		pending.reply(Confirmation{Status: BarrierUnavailable, QueueDelay: w.selectReportedDelay()})
 	}
 	w.barriers = slices.Delete(w.barriers, 0, count)
 }

@@ -229,3 +229,12 @@ func TestSuspendedChannelThatGainsViewersRunsDespiteTheMargin(t *testing.T) {
 	require.False(t, watched.writer.isSuspended)
 	require.Equal(t, len(suspended), n.CountSuspendedChannels())
 }
+
+func TestChildrenOfASheddingNodeAreToldALongDelay(t *testing.T) {
+	c, n := startWritersWithAudiences(t, 10)
+	running, _ := n.rankWriters()
+	require.Zero(t, running[0].writer.buildConfirmation().QueueDelay)
+	c.runWithQueueDelay(ProgressTimeout, 2*SaturatedDelay)
+	running, _ = n.rankWriters()
+	require.Equal(t, minSheddingDelay, running[0].writer.buildConfirmation().QueueDelay)
+}

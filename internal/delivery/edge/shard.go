@@ -99,9 +99,9 @@ func (s *shard) Tick(now time.Time) {
 	}
 }
 
-// isWriterLate reports that a channel has been unconfirmed only briefly, while the edge confirms others.
+// isWriterLate reports that a channel has been unconfirmed only briefly, while the edge confirms others, or that its writer lacks CPU time.
 func (s *shard) isWriterLate(current *snapshot, now time.Time) bool {
-	return now.Sub(current.ConfirmedAt) < maxTakeoverTime && s.edge.channels.config.isRecent(s.confirmedAt, now, freshnessLimit*2/3)
+	return isWriterBusy(current, now) || now.Sub(current.ConfirmedAt) < maxTakeoverTime && s.edge.channels.config.isRecent(s.confirmedAt, now, freshnessLimit*2/3)
 }
 
 // openWaitList subscribes to a channel that has no list yet. It returns nil if that would exceed a limit.

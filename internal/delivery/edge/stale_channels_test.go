@@ -65,3 +65,14 @@ func TestEdgeThatIsCutOffFromABusyWriterDoesNotBlameIt(t *testing.T) {
 		require.False(f, entry.IsWriterBusy)
 	})
 }
+
+func TestPlayersOfABusyWriterAreNotSentToTheirBackup(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.get(playlistPath)
+		f.advance(2 * maxTakeoverTime / 3)
+		f.update(func(view *fanout.View) { view.WriterBusyAt = time.Now() })
+		held := f.get(playlistPath + "?_HLS_msn=100")
+		f.advance(time.Second)
+		f.requireResponse(held, lateWriterResponse)
+	})
+}
