@@ -12,4 +12,5 @@ So each part took two queues and two writes, and the player fell further behind 
 
 - A deferred read waits only for the writes that were scheduled before it.
 - A write first reads the connection's queued input.
-- A due read or answer writes the connection's media too, while its request is within the budget and no input has waited for 300 ms.
+- A connection that has written everything loses its position in the queue of writes.
+- A due answer writes the connection's media too, while its request is within the budget and no input has waited for 300 ms.

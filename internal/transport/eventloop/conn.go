@@ -56,6 +56,8 @@ type Conn struct {
 	writtenSize     int64
 	// lastBurst is the number of the last burst that finished writing to the connection.
 	lastBurst uint64
+	// writeStart is when the pending write was scheduled, or zero. It tells its entry in the queue from canceled ones.
+	writeStart time.Time
 	// answerStart is the arrival of the oldest request whose answer is scheduled, or zero.
 	answerStart time.Time
 	// inputStart is a lower bound of the arrival of the unread input.
@@ -80,7 +82,6 @@ type Conn struct {
 	hasYielded         bool
 	isReadDeferred     bool
 	hasInputEnded      bool
-	isWriteScheduled   bool
 	isAwaitingWritable bool
 	isWriteUrgent      bool
 	isWriteClosed      bool

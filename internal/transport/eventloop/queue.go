@@ -1,7 +1,7 @@
 package eventloop
 
-// queue is a first-in, first-out ring buffer. Each of the loop's queues holds a connection at most once, which
-// bounds it.
+// queue is a first-in, first-out ring buffer. Each of the loop's queues holds a connection at most once, apart from
+// canceled writes, which bounds it.
 type queue[T any] struct {
 	// items has a length of 0 or a power of two.
 	items  []T

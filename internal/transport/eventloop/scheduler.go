@@ -10,7 +10,7 @@ import (
 //
 // Reading a request and writing its answer are due at fixed fractions of the loop's budget after the request's
 // arrival, and due tasks run oldest first. Until then they wait for their turn, where they cost less: an answer shares
-// a write with its media, and a read does not prolong a burst. A connection's turn is one read and one write, also when it
+// a write with its media, and a read does not prolong a burst. A connection gets one write per round, also if its answer
 // is due. Only answers that have exceeded the budget leave without their media (journal/one-turn-per-connection.md).
 //
 // The classes of work share the processor by start-time fair queueing, so none can starve another, and each may use
@@ -98,15 +98,6 @@ func (l *Loop) SetHandshakeWaitLimit(limit time.Duration) {
 // IsAheadOfQueue reports that the handler is being called ahead of the scheduled writes, to meet a deadline or while
 // they wait for the pacer, or just before its own. It should then write only what it has announced with ScheduleAnswer, and schedule the rest.
 func (l *Loop) IsAheadOfQueue() bool { return l.isAheadOfQueue }
-
-// allowFullTurn lets a due task write all of its connection's output, if its request of time start is within the budget.
-// A separate write for the media would cost a busy loop more, and a player that awaits one part at a time would fall
-// further behind with each part.
-func (l *Loop) allowFullTurn(start time.Time) {
-	if l.isAheadOfQueue && l.now.Sub(start) < l.budget && l.CanAddMedia() {
-		l.isAheadOfQueue = false
-	}
-}
 
 // Delay returns the time for which the oldest event, scheduled write or unread input has waited.
 func (l *Loop) Delay() time.Duration {

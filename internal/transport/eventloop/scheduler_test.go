@@ -228,13 +228,27 @@ func TestQueuedInputSharesTheScheduledWrite(t *testing.T) {
 	require.Equal(t, []string{"viewer read ahead", "viewer write"}, *calls)
 }
 
-func TestDueReadIsAFullTurnOnlyWhileOtherRequestsHaveTime(t *testing.T) {
-	for age, expectedCall := range map[time.Duration]string{DefaultBudget / 2: "viewer read", DefaultBudget: "viewer read ahead"} {
-		loop, calls := newManualLoop(t), new([]string)
-		conn, sendInput := openRecordedConn(t, loop, "viewer", calls)
-		sendInput()
-		loop.deferRead(conn, loop.now.Add(-age))
-		runAllTasks(loop)
-		require.Equal(t, []string{expectedCall}, *calls)
-	}
+func TestCanceledWriteLosesItsPosition(t *testing.T) {
+	loop, calls := newManualLoop(t), new([]string)
+	served, _ := openRecordedConn(t, loop, "served", calls)
+	waiting, _ := openRecordedConn(t, loop, "waiting", calls)
+	served.ScheduleWrite()
+	waiting.ScheduleWrite()
+	served.CancelScheduledWrite()
+	loop.now = loop.now.Add(time.Millisecond)
+	served.ScheduleWrite()
+	loop.runScheduledWrite()
+	require.True(t, loop.isReadDeferrable(served), "it has had its turn in this burst")
+	runAllTasks(loop)
+	require.Equal(t, []string{"waiting write", "served write"}, *calls)
+}
+
+// A write with each due read would shorten the rounds of an overloaded loop, which needs long ones to serve all viewers.
+func TestDueReadLeavesTheWriteToTheQueue(t *testing.T) {
+	loop, calls := newManualLoop(t), new([]string)
+	conn, sendInput := openRecordedConn(t, loop, "viewer", calls)
+	sendInput()
+	loop.deferRead(conn, loop.now.Add(-DefaultBudget/2))
+	runAllTasks(loop)
+	require.Equal(t, []string{"viewer read ahead"}, *calls)
 }

@@ -8,11 +8,14 @@ import (
 // ScheduleWrite requests a call of HandleWritable, after those of the connections scheduled earlier. Output that
 // is produced in the meantime can then leave in one write.
 func (c *Conn) ScheduleWrite() {
-	if !c.isWriteScheduled {
-		c.isWriteScheduled = true
-		c.loop.scheduledWrites.push(queuedConn{c, c.loop.now})
+	if c.writeStart.IsZero() {
+		c.writeStart = c.loop.now
+		c.loop.scheduledWrites.push(queuedConn{c, c.writeStart})
 	}
 }
+
+// CancelScheduledWrite gives up the connection's position in the queue, because it is writing all of its output now.
+func (c *Conn) CancelScheduledWrite() { c.writeStart, c.answerStart = time.Time{}, time.Time{} }
 
 // ScheduleAnswer is ScheduleWrite for the answer to a request that arrived at start. If the answer becomes due before
 // the connection's turn, HandleWritable is called then too.
@@ -42,20 +45,24 @@ func (l *Loop) runUrgentWrites() {
 
 func (l *Loop) runAnswer() {
 	if next := l.answers.pop(); next.conn.answerStart.Equal(next.start) {
-		l.allowFullTurn(next.start)
+		// While there is time, the media leaves too. A second write would cost a busy loop more, and a player that awaits one
+		// part at a time would fall further behind with each.
+		l.isAheadOfQueue = l.now.Sub(next.start) >= l.budget || !l.CanAddMedia()
 		next.conn.readBeforeWrite()
 		next.conn.notifyWritable()
 	}
 }
 
 func (l *Loop) runScheduledWrite() {
-	conn := popPrefetching(&l.scheduledWrites).conn
-	conn.readBeforeWrite()
-	conn.isWriteScheduled, conn.lastBurst, l.isAheadOfQueue = false, l.burstNumber, false
-	conn.notifyWritable()
-	if conn.isWriteScheduled {
-		// It has more to send, so its input may be a cancellation or a window update.
-		conn.lastBurst = 0
+	next := popPrefetching(&l.scheduledWrites)
+	conn := next.conn
+	if conn.lastBurst = l.burstNumber; conn.writeStart.Equal(next.start) {
+		conn.readBeforeWrite()
+		conn.writeStart, l.isAheadOfQueue = time.Time{}, false
+		if conn.notifyWritable(); !conn.writeStart.IsZero() {
+			// It has more to send, so its input may be a cancellation or a window update.
+			conn.lastBurst = 0
+		}
 	}
 	if l.scheduledWrites.len() == 0 {
 		l.burstNumber++
@@ -69,11 +76,7 @@ func (l *Loop) runFirstEvent() {
 	l.firstEvents.pop().conn.handleEvent()
 }
 
-func (l *Loop) runEvent() {
-	next := popPrefetching(&l.events)
-	l.allowFullTurn(next.start)
-	next.conn.handleEvent()
-}
+func (l *Loop) runEvent() { popPrefetching(&l.events).conn.handleEvent() }
 
 // readBeforeWrite handles the connection's queued input without writing, so that its answers share the write that follows.
 func (c *Conn) readBeforeWrite() {
@@ -120,10 +123,9 @@ func (l *Loop) addConditions(conn *Conn, added conditions, start time.Time) {
 }
 
 func (l *Loop) runDeferredRead() {
-	next := popPrefetching(&l.deferredReads)
-	if next.conn.isReadDeferred = false; next.conn.hasUnreadInput {
-		l.allowFullTurn(next.start)
-		next.conn.read()
+	conn := popPrefetching(&l.deferredReads).conn
+	if conn.isReadDeferred = false; conn.hasUnreadInput {
+		conn.read()
 	}
 }
 

@@ -149,6 +149,9 @@ func (c *connection) HandleWritable() {
 	if c.worker.answers.isLinkCongested {
 		c.batchLimit = minBatchLimit // Players are about to cancel their large parts.
 	}
+	if !c.worker.loop.IsAheadOfQueue() {
+		c.conn.CancelScheduledWrite()
+	}
 	c.applyGuards()
 	output := &c.worker.batch
 	mediaLimit, queue := c.limitMedia()
