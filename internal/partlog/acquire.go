@@ -13,9 +13,9 @@ import (
 // ErrUnavailable is wrapped by the error of an Acquire that may succeed later or on another origin.
 var ErrUnavailable = errors.New("the channel log is unavailable")
 
-// ErrPending is wrapped by the error of an Acquire that waits only for etcd, which has answered lately. Another origin
+// ErrPending is wrapped by the error of an Acquire that waits only for etcd, which has answered lately, or for CPU time. Another origin
 // would wait too, and its takeover would compete.
-var ErrPending = fmt.Errorf("%w: etcd is slow", ErrUnavailable)
+var ErrPending = fmt.Errorf("%w: etcd or the origin is slow", ErrUnavailable)
 
 // ErrAtCapacity is wrapped by the error of an Acquire for a new broadcast that no known origin has capacity for.
 var ErrAtCapacity = errors.New("the cluster is at capacity")
@@ -196,7 +196,8 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 // isTakeoverPending reports whether another origin would be no faster. A takeover from another region cancels itself if it makes no progress.
 func (c *channel) isTakeoverPending() bool {
 	t := c.takeover
-	return t != nil && t.isDistant() || c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose())
+	isWaitingForQueues := t != nil && t.isWriterUnavailable && c.writer == nil && c.node.saturation.delay >= busyDelay
+	return t != nil && t.isDistant() || c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose() || isWaitingForQueues)
 }
 
 // cancelTakeover ends a takeover that has changed nothing, and fails the requests that wait for it.

@@ -2,6 +2,7 @@ package partlog
 
 import (
 	"slices"
+	"time"
 
 	"vaselka/internal/media"
 )
@@ -22,9 +23,13 @@ func (w *Writer) tickHistory() {
 	}
 	l.listedAt = now
 	l.pending = slices.DeleteFunc(l.pending, func(record *historyRecord) bool { return now > record.abandonAt })
-	isListed := true
+	isListed, isLocal := true, w.defersRemoteLists()
 	for _, generation := range l.generations {
-		if !isExpired || generation.IsAbandoned && !l.hasAllCommits(generation) {
+		if isLocal && !generation.IsAbandoned {
+			if isListed = false; slices.Contains(generation.unlistedHolders, w.node.self.Name) {
+				w.node.send(w.node.self.Name, &Message{Type: TypeList, Key: generation.key})
+			}
+		} else if !isExpired || generation.IsAbandoned && !l.hasAllCommits(generation) {
 			l.requestList(generation)
 			isListed = !w.requestTailList(generation) && len(generation.unlistedHolders) == 0 && isListed
 		}
@@ -32,6 +37,13 @@ func (w *Writer) tickHistory() {
 	if w.provePreviousEnd(); isListed {
 		l.generations = nil
 	}
+}
+
+// defersRemoteLists reports that the node's own disk has the window, and that takeovers may still need the CPU time that the other holders'
+// lists would cost. Those only name further holders, for a record that turns out to be damaged.
+func (w *Writer) defersRemoteLists() bool {
+	delay := barrierTimeout + time.Duration(w.channel.seed%uint64(failureTimeout))
+	return w.node.readClock()-w.history.startedAt < delay && !slices.Contains(w.channel.state.IncompleteStores, w.node.self.Name)
 }
 
 // requestTailList reports whether an abandoned generation ends with records that are on one machine, and asks the members
