@@ -122,3 +122,46 @@ func TestWriterThatHasJustOpenedAGenerationIsNotTakenOver(t *testing.T) {
 	require.True(t, local.writer.isStalled())
 	require.Equal(t, &RemoteWriterError{NodeName: c.origins[0].Name}, c.node(1).acquire(request))
 }
+
+func TestSaturatedOriginTakesFewChannelsOverAtOnce(t *testing.T) {
+	t.Parallel()
+	const channelsPerOrigin = 3 * maxSaturatedSwapCount
+	c := startLargeCluster(t, 3, channelsPerOrigin)
+	c.runFor(time.Minute)
+	c.swapDelay, c.writeCount = probeInterval, 0
+	c.killNodes(func(n *testNode) bool { return n == c.node(0) })
+	c.node(1).saturation.delay = SaturatedDelay
+	for index := range channelsPerOrigin {
+		c.node(1).Acquire(buildRequest(3*index), func(*Writer, error) {})
+	}
+	c.runFor(2*c.swapDelay + TickInterval)
+	require.Greater(t, c.writeCount, maxSaturatedSwapCount-1)
+	require.LessOrEqual(t, c.writeCount, 2*maxSaturatedSwapCount)
+}
+
+func TestUnwatchedChannelWaitsWhileOthersAreSuspended(t *testing.T) {
+	t.Parallel()
+	c, watched, unwatched := startLargeCluster(t, 3, 2), buildRequest(0), buildRequest(3)
+	c.node(0).ObserveViewerCount(watched.Channel, 5)
+	c.runFor(time.Second)
+	c.killNodes(func(n *testNode) bool { return n == c.node(0) })
+	acquire := func(request AcquireRequest) (err error) {
+		isDone := false
+		c.node(1).Acquire(request, func(_ *Writer, result error) { isDone, err = true, result })
+		for ; !isDone; c.runFor(TickInterval) {
+			for index := 1; index < len(c.origins); index++ {
+				n := c.node(index)
+				n.channel(buildRequest(index).Channel).writer.setSuspended(true)
+				n.shedding.suspendedAt = n.readClock()
+			}
+		}
+		return err
+	}
+	require.NoError(t, acquire(watched))
+	require.ErrorIs(t, acquire(unwatched), ErrOverloaded)
+	require.Equal(t, c.origins[0].Name, c.states[unwatched.Channel].WriterName())
+	for range HoldDownPeriod / failureTimeout {
+		_ = acquire(unwatched)
+	}
+	require.NotEqual(t, c.origins[0].Name, c.states[unwatched.Channel].WriterName())
+}

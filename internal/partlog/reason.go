@@ -47,6 +47,11 @@ const (
 	writeRegionLease WriteCause = "region_lease"
 )
 
+// ListWriteCauses returns each WriteCause.
+func ListWriteCauses() []WriteCause {
+	return []WriteCause{writeIntent, writeGeneration, writeDropMember, writeRepairDone, writeLimit, writeEvents, writeBroadcast, writeRelease, writeRegionLease}
+}
+
 // findReason is called when the takeover has found the writer unavailable.
 func (t *takeover) findReason() Reason {
 	state := &t.channel.state

@@ -15,6 +15,9 @@ const (
 	MaxSwapCount = 32
 	// maxSwapRequestCount requests are in flight at once. With regions, a request spends most of its time on the way to etcd's leader.
 	maxSwapRequestCount, maxRegionalSwapRequestCount = 2, 8
+	// maxSaturatedSwapCount applies while the node lacks CPU time. Each new writer adds its encoder's replay to the queues in which the
+	// running channels and the more watched takeovers wait. The next request follows through those queues, so the rate adapts to them.
+	maxSaturatedSwapCount = 8
 	// The delay after a channel's failed swap doubles from the first of these to the second, and is up to half as long again at random.
 	minSwapRetryDelay, maxSwapRetryDelay = probeInterval / 2, 4 * probeInterval
 )
@@ -97,6 +100,8 @@ func (n *Node) maySendSwap(rank swapRank) bool {
 	switch {
 	case rank == rankRepair:
 		return n.swaps.requestCount == 0 && !n.shedding.hasUrgentTakeovers
+	case n.saturation.delay >= SaturatedDelay && n.config.Self.Region == "":
+		return n.swaps.requestCount == 0
 	case n.config.Self.Region != "":
 		return n.swaps.requestCount < maxRegionalSwapRequestCount
 	}
@@ -130,7 +135,7 @@ func (n *Node) sendQueuedSwaps() {
 			n.addSwapLoad(swap, 1)
 			defer n.addSwapLoad(swap, -1)
 		}
-		if len(batch) == MaxSwapCount {
+		if len(batch) == MaxSwapCount || len(batch) >= maxSaturatedSwapCount && n.saturation.delay >= SaturatedDelay {
 			n.sendSwaps(batch)
 			batch = nil
 		}

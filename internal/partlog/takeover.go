@@ -37,7 +37,7 @@ type takeover struct {
 
 	// isAdmitted reports that the takeover starts a broadcast, which counts towards the node's capacity.
 	isAdmitted bool
-	// isQueued reports that the broadcast which it starts waits for CPU time.
+	// isQueued reports that it waits for CPU time, and has sealed nothing.
 	isQueued bool
 	// delegatedAt is when an origin of the channel's region, which cannot replace the writer itself, last asked for this takeover, or 0.
 	delegatedAt time.Duration
@@ -146,6 +146,7 @@ func (t *takeover) advance() {
 		t.endStep(&t.timing.Seal)
 		t.openGeneration(t.abandonGeneration())
 	case c.state.IsClosing || t.reports != nil:
+		t.isQueued = false
 		t.endStep(&t.timing.Intent)
 		t.sealMembers()
 		t.closeGeneration()
@@ -153,6 +154,7 @@ func (t *takeover) advance() {
 		c.takeover = nil // Nothing is sealed, and the reason for the takeover may have passed.
 	case !c.state.HasWriter():
 		t.startBroadcast()
+	case t.yieldsToWatchedChannels():
 	case c.canPropose() && t.placeMembers() != nil:
 		if t.maySkipIntent() || t.isWriterProvenStopped() || c.finalReport != nil {
 			t.sealMembers()
@@ -160,6 +162,15 @@ func (t *takeover) advance() {
 			t.proposeIntent()
 		}
 	}
+}
+
+// yieldsToWatchedChannels reports that the new writer would be suspended at once. A member that has CPU time adopts the channel
+// meanwhile. The wait is bounded, because only a writer learns of new viewers.
+func (t *takeover) yieldsToWatchedChannels() bool {
+	c := t.channel
+	t.isQueued = t.node.shedding.suspendedCount > 0 && c.writer == nil && t.cause != CauseHandover && c.roundViewerCount() == 0 &&
+		t.node.readClock()-c.writerSeenAt < HoldDownPeriod && !slices.ContainsFunc(c.acquisitions, func(a acquisition) bool { return a.IsEndRequest })
+	return t.isQueued
 }
 
 // proposeIntent shows that etcd is reachable, without which a seal would stop a channel that could have continued. It also ends

@@ -39,7 +39,7 @@ type metrics struct {
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
 	buckets := []float64{0.002, 0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.2, 0.5, 1, 3, 15}
-	return &metrics{
+	m := &metrics{
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "vaselka_log_commit_seconds", Help: "Time from a record's append to its commit.", Buckets: buckets,
 		}),
@@ -104,6 +104,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "vaselka_log_written_channels", Help: "Channels of which this node is the writer.",
 		}),
 	}
+	for _, cause := range partlog.ListWriteCauses() { // A rate needs the series before its first failure.
+		m.stateWriteFailures.WithLabelValues(string(cause))
+	}
+	return m
 }
 
 func (m *metrics) setChannelCounts(storeCount, writerCount int) {
