@@ -15,6 +15,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Many machines again](scale-after-the-redesigns.md) | What did the redesigns do on hosts that withhold CPU time? |
 | | [Helm chart](kubernetes.md) | Which workloads and upgrades are safe on Kubernetes? |
 | Regions | [Loss of a region](region-loss.md) | What fences a lost region, and how does a takeover use a distant etcd? |
+| | [The cost of an arbiter](region-arbiters.md) | Why does one arbiter's failure rewrite every state, and what limits that? |
 | | [Viewers](region-viewers.md) | How do viewers and media get around a lost region or link? |
 | | [Timeouts for listed parts](listed-part-timeouts.md) | Why did an edge leave such requests unanswered? |
 | | [Moving hosts](moving-hosts.md) | How do hosts and shows change their region? |

@@ -46,3 +46,9 @@ An idle store allocates and frees 384 KiB with each expiry. A detour lasts as lo
 
 **Tests.** `region_fitness_test.go` in the simulation, whose `TestUnfitRegionSeeds` adds regions of two origins, drains that end in an exit, and full disks to the seeded faults.
 `regions_test.go` in `internal/origin` and `internal/control`, and `TestStoreWithoutRecordsReportsAFullDisk`.
+
+## What remains
+
+An origin offers the detour only once an arbiter has heard the writer's region for 1 s longer than it has itself, because a lost region looks the same until then. With an RTMP host and a native encoder, parts were
+1.6 to 1.9 s apart and no frame was lost, in one run each of four cases: the 80 ms link cut, the 250 ms link cut, connections blocked in one direction, and the writer killed during the detour.
+`TestKnownIssueFailedLinkPausesAnAssignedShow` shows the delay. A shorter one needs a second path that is always open, at twice the traffic between regions, and was not built.

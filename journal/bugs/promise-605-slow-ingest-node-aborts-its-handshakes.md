@@ -15,6 +15,8 @@ took 450 ms each. That is 2.3 s before the first frame, and the new writer marks
 | Before | 3.58 s | 50 |
 | After | 1.19 s | 0 |
 
+The whole scenario then passed in one valid run, with at most 1.65 s between parts. It lost 2 frames under the ingest node's delay.
+
 **Not changed.** An encoder on a public port still dials again after its probe.
 
 **Test.** `TestAdapterWithASlowLinkKeepsItsFirstHandshake`.

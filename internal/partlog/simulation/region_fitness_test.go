@@ -170,6 +170,19 @@ func TestEncoderBeyondAFailedLinkIsSentThroughTheThirdRegion(t *testing.T) {
 	})
 }
 
+func TestKnownIssueFailedLinkPausesAnAssignedShow(t *testing.T) {
+	var delay time.Duration
+	forEachRegionalWorld(t, 1, func(w *world) {
+		c, failedAt := w.channels[1], w.now
+		w.blockRegionLink(0, 1, time.Minute)
+		w.blockRegionLink(1, 0, time.Minute)
+		w.requireDetour(w.listRegionHosts(0)[0], partlog.AcquireRequest{Channel: c.name, ChannelID: c.id})
+		delay = w.now - failedAt
+		w.require(delay > maxUndisturbedOutage, "the detour took %v: make this test assert that", delay)
+	})
+	t.Skipf("expected failure of LOSS-608: the encoder got its detour after %v", delay)
+}
+
 func TestNoChannelIsSentToARegionWithFullDisks(t *testing.T) {
 	forEachRegionalWorld(t, 3, func(w *world) {
 		c := w.channels[0]
