@@ -185,7 +185,7 @@ func TestWriterThatKeepsStallingLosesOnlyItsWatchedChannelsOnce(t *testing.T) {
 		w.runUntil(w.now + 10*time.Second)
 		require.NotEqual(t, slow.identity.Name, w.shows[0].state.WriterName())
 		require.Equal(t, slow.identity.Name, ownShows[len(ownShows)-1].state.WriterName())
-		require.Zero(t, w.measureStability(10*time.Second).countsByReason["handover_cpu"])
+		require.Zero(t, w.measureStability(10 * time.Second).countsByReason["handover_cpu"])
 	})
 }
 
