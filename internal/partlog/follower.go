@@ -75,7 +75,7 @@ func (w *Writer) sendRecords() {
 func (w *Writer) probeForLoss() {
 	now := w.node.readClock()
 	for _, f := range w.followers {
-		if !f.isLost && f.sentCount > f.syncedCount && now-max(f.progressAt, f.lossProbedAt) >= w.node.getRetryInterval() {
+		if !f.isLost && f.sentCount > f.syncedCount && now-max(f.progressAt, f.lossProbedAt) >= w.node.getLossProbeInterval(f.Name) {
 			f.lossProbedAt = now
 			w.sendToFollower(f, &Message{Type: TypeLossProbe, Probe: Probe{SentAt: now, SentCount: f.sentCount}})
 		}

@@ -41,6 +41,20 @@ func (n *Node) isEligibleWriter() bool {
 	return n.readClock()-max(n.isolation.lastAt, n.lateConfirmationAt, n.unreachableAt, n.overload.observedAt) > HoldDownPeriod && n.cpuState == cpuSpare
 }
 
+// calculateEligibleShare returns the share of the monitored peers that have answered a request, sent after since, as eligible writers. A
+// fault that most of them have is not this node's.
+func (n *Node) calculateEligibleShare(since time.Duration) float64 {
+	peerCount, eligibleCount := 0, 0
+	for _, p := range n.peers {
+		if p.isMonitored {
+			if peerCount++; n.isResponsive(p) && p.isEligibleWriter && p.answeredUpTo > since {
+				eligibleCount++
+			}
+		}
+	}
+	return float64(eligibleCount) / float64(max(peerCount, 1))
+}
+
 // reportReferral tells the writer that a fan-out child has asked this node for it. A child does that once when it
 // subscribes, and repeatedly while its barriers through the writer fail or are late. A child that reaches only another region would
 // find a successor no easier.
@@ -89,7 +103,7 @@ func (w *Writer) findSuccessor() *follower {
 		return w.selectFollower(func(p *peer) bool { return p.health <= HealthDegraded })
 	case w.followers[0].isLost, n.IsDiskBlocked(), w.isWaitingForOwnDisk(), isUnreachable && n.measureSilence(max(w.barrierAt, w.openedAt)) > barrierTimeout:
 		return w.selectFollower(func(p *peer) bool { return p.health == HealthGood })
-	case isUnreachable && w.referrals.firstAt > w.referralsIgnoredUntil && now-n.unreachableAt <= barrierTimeout, n.isolation.hasLasted(failureTimeout, now):
+	case isUnreachable && w.referrals.firstAt > w.referralsIgnoredUntil && now-n.unreachableAt <= barrierTimeout, n.isolation.hasLasted(failureTimeout, now) && n.calculateEligibleShare(0) >= 0.5:
 		return w.selectFollower(func(p *peer) bool { return p.health == HealthGood && p.isEligibleWriter })
 	}
 	return nil
@@ -135,7 +149,7 @@ func (w *Writer) selectFollower(isEligible func(*peer) bool) (selected *follower
 func (c *channel) handleHandover(request *Message) {
 	n := c.node
 	if !c.isLoaded || !c.state.HasWriter() || request.Key.Generation != c.state.Generation || !n.canBecomeWriter() || !n.areStatesFresh() ||
-		c.isDistant() && n.refusesDistantChannels() || request.Reason == reasonCPU && !n.getPermissions().acceptsHandovers {
+		c.isDistant() && n.refusesDistantChannels() || request.Reason == reasonCPU && c.takeover == nil && !n.admitRelocation(request) {
 		return
 	}
 	if c.takeover == nil && request.Sender.isSameProcess(c.state.Members[0]) {

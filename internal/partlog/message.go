@@ -40,7 +40,7 @@ const (
 	// TypeWitnessQuery asks a member about its writer, and TypeWitnessReply has StatusOK if that has just had a quorum.
 	TypeWitnessQuery
 	TypeWitnessReply
-	// TypeHandover asks a node to take the generation over from its writer. Another sender than the writer has found it unavailable.
+	// TypeHandover asks a node to take the generation over from its writer, which may give its Load. Another sender than the writer has found it unavailable.
 	TypeHandover
 
 	// TypeLocate asks a locator for a channel's writer, and TypeLocateReply has WriterName.

@@ -98,8 +98,8 @@ type Node struct {
 	budget           changeBudget
 	swaps            swapQueue
 	maintenanceIndex int
-	// relocationsPaidAt is when the allowance for the channels that the node has offered to its peers is back.
-	relocationsPaidAt time.Duration
+	// offers and admissions limit the channels that leave and reach the node for lack of CPU time.
+	offers, admissions rateLimit
 }
 
 // NewNode returns a node that knows no channel and no peer.

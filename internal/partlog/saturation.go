@@ -14,6 +14,8 @@ const (
 	busyDelay = 10 * time.Millisecond
 	// SaturatedDelay is the queue delay from which barriers, which wait in about ten queues, begin to expire.
 	SaturatedDelay = 40 * time.Millisecond
+	// maxRecoveryDelay is the queue delay that the burst of a failover may have for ProgressTimeout.
+	maxRecoveryDelay = 4 * SaturatedDelay
 	// delaySampleCount samples make one median, so that a pause or a burst of records does not count.
 	delaySampleCount = 7
 	// stallCount stalls show a lack of CPU time if they cover most of the time since the first. One pause or two do not.
@@ -139,13 +141,13 @@ func (n *Node) isSaturated() bool {
 		return false
 	}
 	// A burst drains by itself within failureTimeout, unless it is so long that the channels have stopped already. That of a
-	// failover or of a zone's return takes longer, and its takeovers yield first.
+	// failover or of a zone's return takes longer.
 	now, burstDuration := n.readClock(), max(failureTimeout/(s.delay/SaturatedDelay), pingInterval)
 	if now-n.shedding.recoveredAt < ProgressTimeout {
-		burstDuration = ProgressTimeout
+		burstDuration = max(ProgressTimeout/max(s.delay/maxRecoveryDelay, 1), pingInterval)
 	}
 	if n.shedding.suspendedCount == 0 { // So does the backlog of a stall, which others can interrupt.
-		burstDuration += stallCount * s.priorStall
+		burstDuration = max(burstDuration, stallCount*s.priorStall)
 	}
 	return s.saturatedUntil-s.saturatedSince >= burstDuration // The delay of stalls outlasts the last one.
 }
@@ -163,6 +165,14 @@ func (n *Node) updateCommonDelay() {
 // getRetryInterval returns the period of probes and of other repeated requests. It grows with the node's queues, which they lengthen.
 func (n *Node) getRetryInterval() time.Duration {
 	return min(probeInterval+calculateAllowance(n.GetLoadDelay()), failureTimeout)
+}
+
+// getLossProbeInterval adds the time for which the named node's own load delays an acknowledgement.
+func (n *Node) getLossProbeInterval(nodeName string) time.Duration {
+	if p := n.peersByName[nodeName]; p != nil && p.cpuState != cpuSpare {
+		return min(n.getRetryInterval()+calculateAllowance(p.queueDelay), failureTimeout)
+	}
+	return n.getRetryInterval()
 }
 
 // calculatePostponement returns the time by which a node without spare CPU time delays its housekeeping.

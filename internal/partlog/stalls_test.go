@@ -86,3 +86,36 @@ func TestBusyNodeRefusesAChannelThatMovesForCPUTime(t *testing.T) {
 	c.runWithQueueDelay(time.Second, 0)
 	require.Equal(t, "origin-1", c.states[name].WriterName())
 }
+
+func TestNodeTakesTheChannelsOfManyStarvedPeersGradually(t *testing.T) {
+	const originCount, channelsPerOrigin, duration = 6, 20, 5 * time.Second
+	c := startLargeCluster(t, originCount, channelsPerOrigin)
+	c.markWritersAsCommitted()
+	for range duration / TickInterval {
+		for index := 1; index < originCount; index++ {
+			c.node(index).ObserveQueueDelay(0, 2*SaturatedDelay)
+		}
+		c.runFor(TickInterval)
+	}
+	require.Greater(t, c.node(0).load.WriterCount, channelsPerOrigin)
+	require.LessOrEqual(t, c.node(0).load.WriterCount, channelsPerOrigin+maxAdmissionBurst+int(duration/admissionInterval))
+}
+
+func TestSlowEtcdMovesNoChannelToTheFewNodesThatItAnswers(t *testing.T) {
+	c := startLargeCluster(t, 6, 4)
+	for index := 2; index < 6; index++ {
+		c.node(index).isUnconfirmed = true
+	}
+	c.writeCount = 0
+	c.runFor(HoldDownPeriod)
+	require.Zero(t, c.writeCount)
+}
+
+func TestFailoverThatStopsAllChannelsSuspendsSomeAtOnce(t *testing.T) {
+	c := startLargeCluster(t, 3, 20)
+	c.markWritersAsCommitted()
+	n := c.node(0)
+	n.shedding.recoveredAt = n.readClock()
+	c.runWithQueueDelay(failureTimeout, failureTimeout)
+	require.Positive(t, n.CountSuspendedChannels())
+}

@@ -299,12 +299,12 @@ func (w *loadedWorld) measureSurvivorsAfterZoneLoss() float64 {
 	return w.measurePlayingShare(survivors, 5*time.Second)
 }
 
-// See journal/bugs/hang-601-zone-loss-saturates-one-survivor.md.
-func TestKnownIssueZoneLossSaturatesOneSurvivor(t *testing.T) {
+// With these seeds, one survivor gets up to twice its channels. See journal/bugs/hang-601-zone-loss-saturates-one-survivor.md.
+func TestSurvivorPassesItsExcessOfTakeoversOn(t *testing.T) {
 	t.Parallel()
-	share := startLoadedWorld(7913073932, true).measureSurvivorsAfterZoneLoss()
-	require.Less(t, share, 1.0, "no channel stopped: if that holds for all seeds, remove this test")
-	t.Skip("expected failure of HANG-601: a saturated survivor suspends its least watched channels")
+	for _, seed := range []uint64{7913073932, 7913073991, 7913074129, 7913074137} {
+		require.InDelta(t, 1, startLoadedWorld(seed, true).measureSurvivorsAfterZoneLoss(), 0, "seed %d", seed)
+	}
 }
 
 func TestZoneLossStopsNoChannelWhoseWriterSurvives(t *testing.T) {
