@@ -90,6 +90,8 @@ type Node struct {
 	probedAt time.Duration
 	// answeredPingAt is when the newest ping that any peer has answered was sent.
 	answeredPingAt time.Duration
+	// peerShortageAt is when a peer last had too little CPU time for its channels.
+	peerShortageAt time.Duration
 	// massFailureAt is when many peers were last seen to fail together.
 	massFailureAt time.Duration
 	fetcher       fetcher

@@ -216,6 +216,9 @@ func (n *Node) observeSender(message *Message) {
 	}
 	p.diskFaults.record(p.health, message, n.readClock())
 	p.health, p.queueDelay, p.cpuState = message.Health, message.QueueDelay, message.CPUState
+	if !permissionsByState[p.cpuState].acceptsStores {
+		n.peerShortageAt = n.readClock()
+	}
 	p.isDisconnected = p.isDisconnected && !n.isDistant(p)
 	if message.Type == TypeProbe && message.Status == StatusOK {
 		p.workedAt = n.readClock()

@@ -41,7 +41,7 @@ type candidate struct {
 	canCommit bool
 	// excessCount is 1 for a peer that has no capacity for the channel.
 	excessCount int
-	// moveCount is 1 for a peer that is no member during a zone loss or an overload, when no store moves for balance alone.
+	// moveCount is 1 for a peer that is no member during a zone loss, an overload or a shortage, when no store moves for balance alone.
 	moveCount int
 	cost      float64
 }
@@ -130,7 +130,7 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 			if p.countFreeSlots() <= 0 {
 				option.excessCount = 1
 			}
-			if n.isZoneMissing() || n.isOverloaded() {
+			if n.isZoneMissing() || n.isOverloaded() || n.readClock()-n.peerShortageAt < HoldDownPeriod {
 				option.moveCount = 1
 			}
 		}

@@ -73,6 +73,7 @@ func (n *Node) relocateChannels() {
 		}
 		n.offerChannels(suspended, isIdle, maxSuspendedShare, maxRelocationBurst)
 	case isOverfilled:
+		running = slices.DeleteFunc(running, func(c *channel) bool { return c.writer.Last == nil || now-c.writer.openedAt >= HoldDownPeriod })
 		slices.Reverse(running)
 		n.offerChannels(append(suspended, running...), func(p *peer) bool {
 			return now-p.returnedAt >= HoldDownPeriod && hasFarFewerWriters(p.cpuState, p.load, n.load)
