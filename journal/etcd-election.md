@@ -40,6 +40,13 @@ as silence, and does not wait for the campaign of one that is silent too. An ori
 
 `BenchmarkLeaderLoss` stops the leader and one more of five members under 20 writers, and takes each writer's longest write.
 
+| Three alternating runs of four losses, on three cores: the median, and the longest | Before | After |
+|---|---|---|
+| Killed | 219, 215, 241 ms; 297, 259, 363 ms | 64, 47, 56 ms; 110, 90, 91 ms |
+| Paused | 603, 571, 591 ms; 803, 632, 792 ms | 182, 184, 210 ms; 227, 214, **778 ms** |
+
+The 778 ms were not traced. With three of five members left, only the one with the longest log can win, so a failed campaign can leave the election to Raft's timeout.
+
 Failing the waiting writes, alone, took the median after a kill from 211 to 39 ms, and p99 from 257 to 70, in eight kills each.
 
 **The cost is false elections.** We had rejected a short timeout for that reason. In `BenchmarkStalledMembers`, a random member stops for 100 to 300 ms twice a second. In one run of 30 s each, that caused 10 elections instead of none,

@@ -74,6 +74,20 @@ Each cell has the step's duration, and the CPU seconds of the three members that
 
 The database had up to 240 MiB and the network was loopback, so the old code also met the target of 10 s here.
 
+**280 nodes and 3,200 channels,** on three saturated cores of a busy machine. This is one run each, an hour apart, so the durations say little.
+
+| Step | Before | After |
+|---|--:|--:|
+| Create and start the channels | 69.8 s; 59 | 38.5 s; 31 |
+| Idle, with one scrape | 10 s; 5.5 | 10 s; 5.5 |
+| 40 clients read channels: median and p99 | 292 and 2,751 ms | 30 and 193 ms |
+| The zone returns | 13.3 s; 14 | 16.2 s; 14 |
+| An empty control node is ready after | 5.9 s | 5.4 s |
+| A restarted one is ready after | 3.2 s | **7.6 s** |
+
+The 7.6 s were not traced. They fit a first proposal that an election has lost, which etcd repeats after 6 s. Fifteen more restarts under writes, with a small database, took 0.7 to 3.3 s before and 0.7 to 3.1 s after.
+Both grew with the log's files, which a start reads several times.
+
 ## What stands in the way
 
 - **Bytes.** Starting 20,000 channels sends 8 GB from three members, and a zone's return 3 GB. Sending is now the largest part of a member's profile. Compression, or a relay of tables per machine, would be next.
