@@ -51,7 +51,7 @@ Each confirmed change woke the pending report of every origin, and now wakes thr
 ## History
 
 etcd kept 5 to 10 minutes until it held 40% of its quota, 820 MiB. Its file never shrinks, so every later join copied that much. It now keeps 30 to 60 s from 256 MiB on.
-**That costs** webhooks their exact labels sooner: an event that is delivered over 30 s late, from a channel whose labels have changed since, then has the new ones. Before, that began at 820 MiB.
+**That cost** webhooks their exact labels after 30 s, until they were [made independent of the history](bugs/state-603-late-webhook-has-later-labels.md).
 
 ## Measurements
 

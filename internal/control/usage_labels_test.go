@@ -113,35 +113,6 @@ func TestQueryThatWouldBeDroppedIsRefused(t *testing.T) {
 	})
 }
 
-func TestWebhookHasTheLabelsOfItsRevisionWithoutACache(t *testing.T) {
-	t.Parallel()
-	memnet.RunTest(t, func(t *testing.T) {
-		f, ctx := newFixture(t), t.Context()
-		key, err := f.client.CreateChannel(ctx, admin.CreateChannelRequest{Name: "shop", Labels: metadata.Labels{"seller": "42"}})
-		require.NoError(t, err)
-		readRevision := func() int64 {
-			_, revision, err := f.Channels.ListAtRevision(ctx, 0)
-			require.NoError(t, err)
-			return revision
-		}
-		started := readRevision()
-		_, err = f.client.UpdateSettings(ctx, "shop", admin.SettingsPatch{Labels: &metadata.Labels{"seller": "43"}})
-		require.NoError(t, err)
-		require.NoError(t, f.client.DeleteChannel(ctx, "shop"))
-		ended := readRevision()
-		sender := &WebhookSender{WebhookConfig: WebhookConfig{Channels: metadata.NewChannels(f.etcd.NewClient(t))}}
-		requireSeller := func(expected string, revision int64) {
-			labels, err := sender.readLabels(ctx, "shop", key.ChannelID, revision)
-			require.NoError(t, err)
-			require.Equal(t, expected, labels["seller"])
-		}
-		requireSeller("42", started)
-		requireSeller("43", ended)
-		require.NoError(t, f.DefragmentEtcd(ctx)) // It discards the history.
-		requireSeller("43", started)
-	})
-}
-
 func TestWebhookResponseWithABodyKeepsItsConnection(t *testing.T) {
 	t.Parallel()
 	var mutex sync.Mutex

@@ -133,6 +133,7 @@ func (s *WebhookSender) Run(ctx context.Context) {
 		}
 	})
 	tasks.Go(func() { s.batchKeys.Run(ctx) })
+	tasks.Go(func() { s.runLabelReclaimer(ctx) })
 	for wait.Sleep(ctx, limitCheckInterval) {
 		if s.isDeclared = s.isDeclared || s.declareSender(ctx) == nil; !s.isElected() || !s.batchKeys.IsCurrent() {
 			continue

@@ -2,29 +2,53 @@ package control
 
 import (
 	"context"
-	"errors"
-
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"strings"
+	"time"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/transport/wait"
 )
 
-// readLabels returns those that a channel had at the etcd revision of a batch. Once etcd has discarded that revision, they are the
-// channel's present or last ones. channelID is 0 in the batches of earlier releases.
-func (s *WebhookSender) readLabels(ctx context.Context, channelName string, channelID uint64, revision int64) (metadata.Labels, error) {
-	if s.Channels == nil || channelID == 0 {
-		return nil, nil
+const labelReclaimInterval = 10 * time.Second
+
+// readBatch returns a batch of the outbox with the labels that its channel had at its revision. The batches of earlier releases have no
+// ChannelID, and get no labels.
+func (s *WebhookSender) readBatch(ctx context.Context, key string) (metadata.Entry[storedBatch], metadata.Labels, error) {
+	batch, err := s.batches.Get(ctx, key)
+	if err != nil || s.Channels == nil || batch.Value.ChannelID == 0 {
+		return batch, nil, err
 	}
-	if cached := s.Channels.Cached(channelName); cached.Value.ID == channelID && cached.Revision <= revision && s.Channels.IsCurrent() {
-		return cached.Value.Settings.Labels, nil
+	channelName, _, _ := strings.Cut(key, "/")
+	cacheRevision := s.Channels.Revision()
+	if cached := s.Channels.Cached(channelName); cached.Value.ID == batch.Value.ChannelID &&
+		cached.Revision <= batch.Revision && batch.Revision <= cacheRevision && s.Channels.IsCurrent() {
+		return batch, cached.Value.Settings.Labels, nil
 	}
-	entry, err := s.Channels.GetAtRevision(ctx, channelName, revision)
-	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
-		entry, err = s.Channels.Get(ctx, channelName)
+	labels, mayBeReplaced, err := s.Channels.ReadLabelsAtRevision(ctx, channelName, batch.Value.ChannelID, batch.Revision)
+	if err == nil && mayBeReplaced { // If another node has delivered the batch meanwhile, its labels may have been reclaimed.
+		batch, err = s.batches.Get(ctx, key)
 	}
-	if err != nil || entry.Value.ID == channelID {
-		return entry.Value.Settings.Labels, err
+	return batch, labels, err
+}
+
+// runLabelReclaimer deletes, until ctx ends, the replaced labels that no batch needs.
+func (s *WebhookSender) runLabelReclaimer(ctx context.Context) {
+	for s.Channels != nil && wait.Sleep(ctx, labelReclaimInterval) {
+		if !s.isElected() || !s.batchKeys.IsCurrent() {
+			continue
+		}
+		if err := s.Channels.ReclaimReplacedLabels(ctx, s.batchKeys.Revision(), s.listBatchRevisions); err != nil {
+			s.Logger.Debug("replaced labels were not reclaimed", "error", err)
+		}
 	}
-	deleted, err := s.Channels.GetDeleted(ctx, channelID)
-	return deleted.Channel.Settings.Labels, err
+}
+
+// listBatchRevisions returns the revisions of the undelivered batches, by their channel's name.
+func (s *WebhookSender) listBatchRevisions() map[string][]int64 {
+	revisions := map[string][]int64{}
+	for _, batch := range s.batchKeys.ListCached() {
+		channelName, _, _ := strings.Cut(batch.Key, "/")
+		revisions[channelName] = append(revisions[channelName], batch.Revision)
+	}
+	return revisions
 }

@@ -94,12 +94,7 @@ func (s *WebhookSender) deliverQueue(ctx context.Context, channelName string) {
 
 // deliverBatch posts the events of a batch from deliveredCount on, and reports whether this node was the first to complete it.
 func (s *WebhookSender) deliverBatch(ctx context.Context, key string, deliveredCount *int) (isFirst bool, _ error) {
-	entry, err := s.batches.Get(ctx, key)
-	if err != nil {
-		return false, err
-	}
-	channelName, _, _ := strings.Cut(key, "/")
-	labels, err := s.readLabels(ctx, channelName, entry.Value.ChannelID, entry.Revision)
+	entry, labels, err := s.readBatch(ctx, key)
 	if err != nil {
 		return false, err
 	}

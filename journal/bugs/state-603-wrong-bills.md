@@ -20,6 +20,6 @@ The tester also noted that recordings without labels left the filter once etcd f
 **Webhooks** took their labels from an index in memory, which was empty after a start, and lacked deleted channels. The sender now uses its cache only if that is current and older than the event.
 Otherwise it reads the channel at the event's revision, or its last state. Labels in the outbox itself would add up to 10 kB to each of 25 bids a second.
 
-**Remains.** After etcd's 5 minutes of history, a delayed event has the channel's present or last labels. A change keeps the labels of the latest broadcast only, so the one before it loses its own if none of it was spooled or uploaded by then.
+**Remains.** A delayed event needed [another fix](state-603-late-webhook-has-later-labels.md). A change keeps the labels of the latest broadcast only, so the one before it loses its own if none of it was spooled or uploaded by then.
 
 **Tests.** `internal/control/usage_labels_test.go` and `internal/archive/archiver/labels_test.go`.

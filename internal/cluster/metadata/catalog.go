@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"maps"
 	"strings"
 	"time"
 
@@ -78,11 +79,15 @@ func (c Channel) buildCatalogEntry() CatalogEntry {
 	}
 }
 
-// Update is Table.Update, and also writes the channel's catalog entry.
+// Update is Table.Update, and also writes the channel's catalog entry and the labels that it replaces.
 func (c *Channels) Update(ctx context.Context, name string, modify func(Entry[Channel]) (Channel, error)) (Entry[Channel], error) {
-	return c.updateWith(ctx, name, modify, func(channel Channel) ([]Clause, error) {
+	return c.updateWith(ctx, name, modify, func(previous Entry[Channel], channel Channel) ([]Clause, error) {
 		write, err := c.catalog.BuildPut(name, channel.buildCatalogEntry())
-		return []Clause{write}, err
+		if err != nil || !previous.Exists() || maps.Equal(previous.Value.Settings.Labels, channel.Settings.Labels) {
+			return []Clause{write}, err
+		}
+		labelsWrite, err := c.buildReplacedLabelsPut(previous)
+		return []Clause{write, labelsWrite}, err
 	})
 }
 

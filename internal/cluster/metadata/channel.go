@@ -105,6 +105,8 @@ type Channels struct {
 	tombstones *Table[struct{}]
 	deleted    *Table[DeletedChannel]
 	catalog    Catalog
+	// replacedLabels has the earlier labels that undelivered events may need.
+	replacedLabels *Table[Labels]
 	// readLimiter bounds the etcd reads that encoders with wrong keys can cause.
 	readLimiter *rate.Limiter
 	keyIndex    keyIndex
@@ -115,7 +117,7 @@ func NewChannels(client *Client) *Channels {
 	return &Channels{
 		Table: NewTable[Channel](client, "channels"), tombstones: NewTable[struct{}](client, "deleted-channels"),
 		deleted: NewTable[DeletedChannel](client, "last-channel-states"), catalog: NewCatalog(client), readLimiter: rate.NewLimiter(50, 500),
-		GetDeletionTime: time.Now,
+		replacedLabels: NewTable[Labels](client, replacedLabelsTableName), GetDeletionTime: time.Now,
 	}
 }
 
@@ -214,7 +216,11 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 		if err != nil {
 			return true, err
 		}
-		if isAbsent, err := c.CompareAndDelete(ctx, name, entry.Revision, tombstone, lastState, c.catalog.BuildDeletion(name)); isAbsent || err != nil {
+		lastLabels, err := c.buildReplacedLabelsPut(entry)
+		if err != nil {
+			return true, err
+		}
+		if isAbsent, err := c.CompareAndDelete(ctx, name, entry.Revision, tombstone, lastState, lastLabels, c.catalog.BuildDeletion(name)); isAbsent || err != nil {
 			return true, err
 		}
 	}

@@ -86,7 +86,7 @@ func (c *Channels) RevokeViewers(ctx context.Context, name string, channelID uin
 		}
 		entry.Value.RevocationID = GenerateRevocationID()
 		return entry.Value, nil
-	}, func(channel Channel) ([]Clause, error) {
+	}, func(_ Entry[Channel], channel Channel) ([]Clause, error) {
 		// A watcher applies the writes in this order, so it has the revocations once it has the new RevocationID.
 		catalogWrite, err := c.catalog.BuildPut(name, channel.buildCatalogEntry())
 		return append(revocations, catalogWrite), err

@@ -226,17 +226,17 @@ func (t *Table[T]) CompareAndDelete(ctx context.Context, key string, expectedRev
 // Update replaces the key's value with the result of modify, which it calls again after each conflicting write.
 // An error from modify ends the update and is returned unchanged. others holds writes for the same transaction.
 func (t *Table[T]) Update(ctx context.Context, key string, modify func(Entry[T]) (T, error), others ...Clause) (Entry[T], error) {
-	return t.updateWith(ctx, key, modify, func(T) ([]Clause, error) { return others, nil })
+	return t.updateWith(ctx, key, modify, func(Entry[T], T) ([]Clause, error) { return others, nil })
 }
 
-// updateWith is Update, and applies the writes that buildOthers derives from the new value in the same transaction.
-func (t *Table[T]) updateWith(ctx context.Context, key string, modify func(Entry[T]) (T, error), buildOthers func(T) ([]Clause, error)) (Entry[T], error) {
+// updateWith is Update, and applies the writes that buildOthers derives from the previous entry and the new value in the same transaction.
+func (t *Table[T]) updateWith(ctx context.Context, key string, modify func(Entry[T]) (T, error), buildOthers func(Entry[T], T) ([]Clause, error)) (Entry[T], error) {
 	entry, err := t.Get(ctx, key)
 	for isSwapped := false; err == nil && !isSwapped; {
 		var value T
 		var others []Clause
 		if value, err = modify(entry); err == nil {
-			others, err = buildOthers(value)
+			others, err = buildOthers(entry, value)
 		}
 		if err == nil {
 			entry, isSwapped, err = t.CompareAndSwap(ctx, key, entry.Revision, value, others...)
