@@ -99,6 +99,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [etcd election](etcd-election.md) | Why does a killed leader cost 50 ms? |
 | | [etcd witnesses](etcd-witnesses.md) | Why can old etcd data neither vote nor answer? |
 | | [Zone loss](zone-loss.md) | Who must learn of a takeover, and what waits after many at once? |
+| | [Mass takeover](mass-takeover.md) | Why does a member take over, with one write, and why are writes batched? |
 | | [Confirmed changes](confirmed-changes.md) | Why does nothing that was revoked, sold out or ended come back? |
 | | [Access fails closed](access-fails-closed.md) | Why does no node serve a private channel without a token, whatever its settings and its view of etcd? |
 | | [Ended window](ended-window.md) | How does an ended broadcast stay retrievable for its whole window? |
