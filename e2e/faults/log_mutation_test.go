@@ -90,7 +90,7 @@ var logMutations = []struct {
 	{"use the region lease of an earlier process", "partlog/region_lease.go",
 		" || message.TargetBootID != n.self.BootID", "", "one writer|fresh barriers"},
 	{"skip the sync", "partlog/store/store.go",
-		"err = file.Sync()", "err = nil", "does not serve"},
+		"err = file.Sync()", "err = nil", "does not serve|its proven end is"},
 }
 
 // TestRemovedRulesMatchTheSource makes the gate notice a change of a line that a mutation replaces.
