@@ -223,6 +223,9 @@ func (n *Node) observeSender(message *Message) {
 	if message.Type == TypeProbe && message.Status == StatusOK {
 		p.workedAt = n.readClock()
 	}
+	if message.Probe.SentAt > n.readClock() { // An answer with such a time is for an earlier process of this node.
+		return
+	}
 	if message.Type == TypePong || message.Type == TypeAcknowledge && message.Probe.Round != 0 {
 		p.observeAnswer(message.Probe.SentAt, n.readClock())
 	}
