@@ -15,6 +15,6 @@ func TestAnswerToAnEarlierProcessDoesNotKeepADeadMember(t *testing.T) {
 	c.node(0).Receive(&Message{Type: TypePong, Sender: member.self, Probe: Probe{SentAt: c.node(0).readClock() + time.Hour}})
 	c.runFor(pingInterval)
 	member.isDown = true
-	c.runFor(HoldDownPeriod)
-	require.NotContains(t, c.states[name].ListStoreNames(), member.self.Name)
+	c.runFor(2 * suspicionTimeout)
+	require.Equal(t, HealthFailed, c.node(0).channel(name).writer.assessMember(member.self))
 }
