@@ -23,8 +23,9 @@ const (
 	StarvedBudget = 300 * time.Millisecond
 	// workSlice is the longest run of tasks between two polls, and so between two runs of the timers.
 	workSlice = time.Millisecond
-	// New connections get as much time as the burst until a loop that is behind has spent maxSetupCredit on them. That covers
-	// the viewers of a lost zone, whose buffers are running out. The credit grows by 1/setupRefillDivisor of the time.
+	// New connections go first until a loop that is behind has spent maxSetupCredit on them. That covers the viewers of a
+	// lost zone, whose buffers are running out, and delays the others' media by far less than theirs last. The credit grows
+	// by 1/setupRefillDivisor of the time.
 	maxSetupCredit     = 600 * time.Millisecond
 	setupRefillDivisor = 32
 	// setupEventCount covers a handshake, the first playlist and the first media.
@@ -36,8 +37,9 @@ type workClass int
 const (
 	// classDue is the accepts, the input and the answers whose deadline has come.
 	classDue workClass = iota
-	// classSetup is the accepts, handshakes and first events of new connections. They are classThrottled while the loop is
-	// behind and has no setup credit.
+	// classCredited, classSetup and classThrottled are the accepts, handshakes and first events of new connections: while
+	// the loop has setup credit, without it, and without it while the loop is behind.
+	classCredited
 	classSetup
 	classThrottled
 	// classEvent is the sockets that have become writable or readable.
@@ -50,7 +52,7 @@ const (
 )
 
 var classWeights = [classCount]time.Duration{
-	classDue: 35, classSetup: 21, classThrottled: 3, classEvent: 7, classBurst: 21, classClose: 3,
+	classDue: 35, classCredited: 70, classSetup: 7, classThrottled: 1, classEvent: 7, classBurst: 7, classClose: 1,
 }
 
 // queuedConn is a connection with the time from which its work has been waiting.
@@ -154,7 +156,10 @@ func (l *Loop) hasSetupCredit() bool {
 func (l *Loop) isStarved() bool { return l.budget < StarvedBudget }
 
 func (l *Loop) selectSetupClass() workClass {
-	if !l.hasSetupCredit() && l.isBehind() {
+	switch {
+	case l.hasSetupCredit():
+		return classCredited
+	case l.isBehind():
 		return classThrottled
 	}
 	return classSetup

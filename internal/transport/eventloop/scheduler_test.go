@@ -58,7 +58,7 @@ func TestCrowdOfNewConnectionsGetsAnEighthOfALateBurst(t *testing.T) {
 		}
 		return writeCount
 	}
-	require.InDelta(t, 600, countWrites(1200), 2, "the viewers of a lost zone share the loop equally while its setup credit lasts")
+	require.InDelta(t, 60, countWrites(660), 2, "the viewers of a lost zone use the setup credit")
 	require.InDelta(t, 700, countWrites(800), 2)
 }
 
