@@ -78,7 +78,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Handshake threads](handshake-threads.md) | What happens when a zone's viewers reconnect to busy edges? |
 | | [Starved edges](starved-edges.md) | Why did a host that withholds CPU time cost deal reach? |
 | | [Bitrate at peak](peak-bitrate.md) | Why did a zone's failure or a crowd take most of the bitrate? |
-| | [One turn per connection](one-turn-per-connection.md) | Why did a small shortage of CPU time delay parts by over a second? |
+| | [One write per round](one-turn-per-connection.md) | Why did a small shortage of CPU time delay parts by over a second? |
 | | [Interface window](interface-window.md) | How does an edge stay on time on a full link without a configured rate? |
 | | [Next part](next-part.md) | Why is a playlist update one tag? |
 | | [Slowest 1%](edge-tail.md) | What delays the end of a burst? |

@@ -1,16 +1,73 @@
-# One read and one write per turn
+# One write per connection and round
 
 ## Problem
 
-After a zone's loss at peak, playing viewers got their parts over a second late, although the work that did not fit was about 0.3 s.
+After a zone's loss at peak, playing viewers got their parts over a second late, and a crowd made them refetch on the lowest rung.
 
-A player of a high rung awaits one part at a time. On a saturated worker, its request lay unread for 200 ms, because reads were deferred
-until the end of a burst that never ended. The read was then due, and could not write. Its answer became due in turn, and left without its part.
-So each part took two queues and two writes, and the player fell further behind with each, until it refetched on the lowest rung at 1.1 s.
+## The limit
+
+A worker does about 19 Gbit/s of work, in which a viewer's part costs 34 µs and 0.42 ns per byte. A failover costs it about 0.12 ms for the socket and the handshake's input and output,
+and 0.3 ms for the first playlist and the media that catches up. The handshake's computation runs on other threads. A profile of the joins was flat.
+
+With 8,000 viewers, a surviving worker is 80% busy and gets 1,400 more within half a second, which is 0.6 s of work. Ceilings act only at each player's next segment, and free about 0.1 s in the first second.
+So **0.3 s of work does not fit**, by calculation. Somebody waits for it: all viewers for 0.3 s, or the newcomers for a second or more, which costs deal reach. A p99 of 150 ms with unchanged deal reach is beyond this limit.
+
+This is the busier worker's time in %, before the change. The kill takes effect at about 0.5 s.
+
+| From, s | Idle | Playing viewers' reads and writes | Due reads and answers | New connections | Oldest write, ms | Mean rung, kbit/s |
+|--:|--:|--:|--:|--:|--:|--:|
+| 0.0 | 7 | 81 | 0 | 3 | 81 | 2,396 |
+| 0.8 | 0 | 18 | 16 | 57 | 212 | 2,415 |
+| 1.2 | 0 | 19 | 20 | 50 | 555 | 2,144 |
+| 1.6 | 0 | 49 | 18 | 23 | 683 | 1,758 |
+| 2.0 | 0 | 56 | 16 | 18 | 529 | 1,494 |
+| 2.4 | 0 | 69 | 16 | 4 | 60 | 1,351 |
+
+The scheduler multiplied that shortage. Reads were deferred until the end of a burst, which never ends on a saturated worker, so each request lay unread for 200 ms. Its answer then became due, and left without a large part.
+A player of a high rung awaits one part at a time, so it fell further behind with each, until it refetched at 1.1 s.
 
 ## The design
 
 - A deferred read waits only for the writes that were scheduled before it.
 - A write first reads the connection's queued input.
+- A due answer takes all of its media along, while its request is within the budget and no input has waited for 300 ms.
 - A connection that has written everything loses its position in the queue of writes.
-- A due answer writes the connection's media too, while its request is within the budget and no input has waited for 300 ms.
+
+## Results
+
+*Full size* is three edges of one worker and TLS viewers, on 16 cores of a 32-core machine beside another run. Its runs last 24 to 29 s and have 30 probes, so their p99 is higher than that of a run of 50 s.
+The *model* has an eighth of the viewers, and its edges spin for seven times the cost of each read, write and handshake. It reproduced the table above on six busy cores. A star marks an invalid run.
+
+| Case | Before | Now |
+|---|---|---|
+| 6,000 join 1,000: playing viewers' bitrate; p99, ms | 85%; 490. Then 73%\*; 615. | 87%; 172 |
+| 8,000, zone killed: p99, ms | 975, 868, 1,193\* | **1,052** |
+| The same: points of deal reach lost | 0.2, 0, 0\* | 0.3 |
+| 11,000, zone killed: p99, ms; points lost; bitrate kept | 894\*; 0; 51%. Then 1,916\*; 18; 27%. | 669; 0.4; 37% |
+| Model, crowd: bitrate kept | 65% | 79%\* |
+| Model, zone killed: p99, ms | 775\* | 293\* |
+
+## What lost
+
+| Option | Result |
+|---|---|
+| **Separate queues for joining connections,** until the worker has been idle for 100 ms, with an eighth of its time | At full size, the p99 was 180 and 545 ms, for 1.7 and 1.8 points of deal reach. It cost 7 points with 11,000 viewers, and 18 in a pause: handshakes timed out, and admitted newcomers starved. With half of the time, a pause still cost 10\* to 21\* points. |
+| **Equal weights** for new connections and the burst (`79543d09`) | With 8,000 viewers, the p99 was 646 ms against 1,052, and 501 against the old code's 706 in a run of 50 s. A crowd left 91%. **With 11,000 it cost 5.4 points and 855 late answers**, so it was reverted. The model had not been run at that density. |
+| **A write with each due read** (`a73c3d82`) | As good in the model's kill. But when a worker lost half of its speed, deal reach fell to 82% instead of 93.5%: rounds became shorter, and the queue of writes waited for 2 s. |
+| Scheduled writes that become due at 333 ms | No gain once canceled writes leave the queue |
+| No media with due answers | The model's crowd left 63%\* instead of 87%. |
+| A wider request window in the player, by the server delay | No gain in the model |
+| A limit on ceilings by the square of the time that a worker gets a core for | It put everyone on the lowest rung when a host withheld 14% of the CPU time. |
+| The same limit, linear and only for steps up | 40% less bitrate on shared cores in two of three pairs, with equal deal reach in those |
+
+The other changes were not timed apart.
+
+**Workers that share cores.** In a model of six workers on four cores, a zone's return took deal reach to 71%\*, because the empty edge took a third of the CPU time from two full ones. With the equal weights it stayed at 94%\*
+in three runs, of which one fell to 83% at the loss. That case was not repeated with the final weights.
+
+## What stands in the way
+
+- The 0.3 s above. Only a larger reserve, which costs bitrate at all times, or joins on other cores would remove it.
+- While new connections have their credit, the burst gets a twentieth of the worker, and a player of a high rung gets one part per round. A weight that rises only when new connections have waited
+  for 200 ms might keep the gain of equal weights and the deal reach. It was not built.
+- Admission lets held rungs fill a worker for about 4 s after the loss, so its backlog drains slowly.

@@ -1,0 +1,14 @@
+# PROMISE-601: A saturated worker delays parts by over a second
+
+**Found by** the project's own measurements, and traced by an independent test of the limits.
+
+**Symptom.** After a zone's loss or beside a crowd, playing viewers got their parts up to 1.1 s late, and refetched them on the lowest rung.
+
+**Cause.** On a saturated worker each request lay unread for 200 ms, and its answer left without a large part. New connections also have ten times the weight of playing viewers' media.
+
+**Fix.** [One write per connection and round](../one-turn-per-connection.md). It fixes the crowd of 6,000.
+
+**Still open.** A zone's loss still delays parts by up to a second. Each lower weight for new connections cost deal reach.
+
+**Tests.** `TestDeferredReadWaitsOnlyForEarlierWrites`, `TestQueuedInputSharesTheScheduledWrite`, `TestCanceledWriteLosesItsPosition` and `TestDueAnswerWithinTheBudgetOvertakesOthersWithItsMedia`.
+`TestOldRequestsAreAnsweredBeforeAnyMedia` now ages its requests by the whole budget, because younger ones take their media along.
