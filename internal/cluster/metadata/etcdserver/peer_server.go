@@ -22,7 +22,7 @@ func (m *Member) servePeers() (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for etcd members: %w", err)
 	}
-	mux := http.NewServeMux()
+	mux, streams := http.NewServeMux(), new(raftStreams)
 	mux.HandleFunc(statusPath, m.serveStatus)
 	mux.HandleFunc(heartbeatPath, m.serveHeartbeats)
 	mux.HandleFunc(copyPath, m.serveCopy)
@@ -31,7 +31,7 @@ func (m *Member) servePeers() (io.Closer, error) {
 	mux.HandleFunc(withdrawalPath, m.serveWithdrawal)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		if running := m.running.Load(); running != nil {
-			running.peerHandler.ServeHTTP(writer, request)
+			streams.serveRequest(running.peerHandler, writer, request)
 			return
 		}
 		if strings.HasPrefix(request.URL.Path, rafthttp.RaftPrefix) {
@@ -39,8 +39,8 @@ func (m *Member) servePeers() (io.Closer, error) {
 		}
 		http.Error(writer, "the etcd member has not started", http.StatusServiceUnavailable)
 	})
-	server := &http.Server{Handler: mux, ErrorLog: slog.NewLogLogger(m.config.Logger.Handler(), slog.LevelDebug)} //nolint:gosec // The listener has timeouts.
-	go server.Serve(raftListener{listener, m.config.Credentials})                                                 //nolint:errcheck // It returns when the server is closed.
+	server := &http.Server{Handler: mux, ConnContext: addSocketToContext, ErrorLog: slog.NewLogLogger(m.config.Logger.Handler(), slog.LevelDebug)} //nolint:gosec // The listener has timeouts.
+	go server.Serve(raftListener{listener, m.config.Credentials})                                                                                  //nolint:errcheck // It returns when the server is closed.
 	return server, nil
 }
 
