@@ -36,7 +36,7 @@ The second cause was inferred from those times, and then shown with a model of s
   A silence timeout of 150 ms instead of 300 started the campaign after 370 to 390 ms, and still had 1.61 and 1.66 s, in an invalid run. It was not kept, because lossy links would start more elections.
   Meeting the target needs a takeover without etcd's leader, such as a register on the region's origins.
 - **Twice in 55 partitions,** parts were 4.9 and 5.2 s apart. The member of etcd that had returned 4 s earlier received nothing on its new stream from the leader until Raft's read timeout of 5 s, so the next partition
-  left no quorum. By reading, the leader writes the missing entries to the stream from before the partition, which is dead, and attaches the new one only when that write has timed out.
+  left no quorum. That has [since been fixed](promise-605-raft-stream-waits-for-a-dead-one.md).
 - **Twice more,** they were 3.8 and 3.9 s apart. The new generation had opened in time, and the encoder reached it through another origin 1.1 to 1.3 s later. That is not traced.
 - **The host page** once needed 4.2 s to leave a cut-off region, against 3.5. Ten other runs had 2.75 to 3.0 s, and `e70ce452` 2.6 to 3.1 in four, so there is no general regression. The outlier kept no logs.
   A usual run has 1.4 s until the ingest node gives up, 0.9 s until the page's new session has media, and 0.35 s for the takeover.
