@@ -52,6 +52,8 @@ With 120%, the first step alone took the return from 2 to 69%. On arrival, the l
 
 - **A router cannot see that an edge without the channel would be stale too.** It now infers that from three stale subscribers that are a majority. A hard limit would trap a channel in a large location
   that is cut off, so edges that reach some writer stay admitted while the stale ones reach none. If few edges reach any, those are the top channels' edges, and must not inherit the rest.
+  The first version admitted no edge without channels, so an independent test found routers naming three cut-off edges beside three idle ones, and no other region. Idle edges in a fixed prefix of the
+  channel's order are now tried, and a cut-off region has no limit.
 - **A timer must not repeat what is only queued.** A model with origins of a fixed speed kept a queue of seconds although every channel's work was bounded: each answer released the next barrier.
   It drained only when the interval grew with the round trip.
 - **Barriers are aligned on the wall clock,** a relay's 10 ms later, and an origin with many channels gathers them for 3 ms. A relay with 30 edges sends 5 barriers a second, where it could send 25.

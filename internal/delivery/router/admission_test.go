@@ -42,7 +42,7 @@ func TestRetriesSpreadAStaleChannelOverFewEdges(t *testing.T) {
 		buildEntry      func(attempt int, edge topology.Node) status.Channel
 		maxEdgeCount    int
 	}{
-		"idle edges":            {0, nil, reportStale, 4},
+		"idle edges":            {0, nil, reportStale, minTrialRank},
 		"all channels stale":    {0, &status.Channel{IsStale: true}, reportStale, 4},
 		"most channels stale":   {10, &status.Channel{IsStale: true}, reportStale, 4},
 		"half of them stale":    {2, &status.Channel{IsStale: true}, reportStale, 6},
@@ -81,6 +81,34 @@ func TestChannelLeavesALargeLocationThatIsCutOff(t *testing.T) {
 	})
 	assert.Equal(t, "far", primary.Location)
 	assert.LessOrEqual(t, len(tried), 6)
+}
+
+func TestChannelLeavesCutOffEdgesForIdleOnes(t *testing.T) {
+	for _, test := range []struct{ edgeCount, cutOffCount, viewersPerEdge int }{{6, 3, 1}, {150, 4, 1}, {150, 20, 3000}} {
+		fleet := newTestFleet(test.edgeCount)
+		routing, isCutOff := fleet.newSelector(), map[string]bool{}
+		routing.refresh(fleet.now)
+		for edge := range routing.fleet.Load().iterateEdges("deals", "") {
+			if len(isCutOff) < test.cutOffCount {
+				isCutOff[edge.node.Name] = true
+				fleet.reportChannel(edge.node.Name, "deals", status.Channel{ViewerCount: test.viewersPerEdge, IsStale: true})
+			}
+		}
+		for _, edge := range routing.selectEdges(fleet.now, "deals", "") {
+			assert.False(t, isCutOff[edge.Name], test)
+		}
+	}
+}
+
+func TestChannelLeavesACutOffLocationForAnIdleOne(t *testing.T) {
+	fleet := newTestFleet(60)
+	for index := range fleet.edges {
+		fleet.edges[index].Location = []string{"near", "far"}[index/30]
+	}
+	_, primary := fleet.retryChannel("near", func(_ int, edge topology.Node) status.Channel {
+		return status.Channel{ViewerCount: 1, IsStale: edge.Location == "near"}
+	})
+	assert.Equal(t, "far", primary.Location)
 }
 
 func TestChannelWithStaleEdgesGainsOthersWhenItsCurrentOneIsFull(t *testing.T) {

@@ -80,7 +80,7 @@ func (s *edgeSet) selectCandidates() (viewerCount int) {
 		if _, isSubscribed := edge.load.FindChannel(s.channel); !isSubscribed {
 			consider(edge, 0)
 		}
-		if s.isUnbeatable(lowest) && len(candidates) >= limit || s.admission == admitNone && lowest < penaltyStale {
+		if s.isUnbeatable(lowest) && len(candidates) >= limit || s.admission.isEmpty() && lowest < penaltyStale {
 			break
 		}
 	}
@@ -90,7 +90,7 @@ func (s *edgeSet) selectCandidates() (viewerCount int) {
 
 // isUnbeatable reports that no edge which does not carry the channel can have a lower penalty.
 func (s *edgeSet) isUnbeatable(lowest penalty) bool {
-	return lowest == 0 || s.admission == admitNone && lowest <= penaltyStale
+	return lowest == 0 || s.admission.isEmpty() && lowest <= penaltyStale
 }
 
 func (s *edgeSet) iterateSubscribers(yield func(*edgeLoad) bool) {
