@@ -199,7 +199,7 @@ func (a *API) restoreClusterSettings(ctx context.Context, backup admin.Backup) (
 		return nil, err
 	}
 	for _, channel := range backup.Channels {
-		if deleted[channel.ID].HasState() {
+		if !deleted[channel.ID].DeletedAt.IsZero() {
 			return nil, nil
 		}
 	}

@@ -152,8 +152,13 @@ func (c *Channels) buildIDClauses(ctx context.Context, id uint64, checkID func()
 	if err != nil {
 		return nil, err
 	}
+	deleted, err := c.GetDeleted(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	clauses, outdatedErr := c.buildOutdatedPuts(deleted)
 	write, err := c.tombstones.BuildPut(key, struct{}{})
-	return []Clause{c.tombstones.BuildCondition(key, tombstone.Revision), write}, err
+	return append(clauses, c.tombstones.BuildCondition(key, tombstone.Revision), write), errors.Join(outdatedErr, err)
 }
 
 func (c *Channels) createChannel(ctx context.Context, name string, channel Channel, checkID func() error) (isCreated bool, err error) {
@@ -212,7 +217,7 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 		if origin := entry.Value.Origin; origin != nil && entry.Revision != createRevision {
 			origin.IsChanged = true
 		}
-		lastState, err := c.deleted.BuildPut(formatChannelID(entry.Value.ID), DeletedChannel{entry.Value, c.GetDeletionTime().UTC()})
+		lastState, err := c.deleted.BuildPut(formatChannelID(entry.Value.ID), DeletedChannel{Channel: entry.Value, DeletedAt: c.GetDeletionTime().UTC()})
 		if err != nil {
 			return true, err
 		}

@@ -17,10 +17,23 @@ type DeletedChannel struct {
 	Channel Channel `json:"channel"`
 	// DeletedAt is zero if only the ID and the suspension are known, from a backup.
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
+	// IsOutdated reports that the ID has been used since, and leaves only it and the suspension in Channel. The next deletion replaces
+	// this value, unless the fifth release makes it.
+	IsOutdated bool `json:"outdated,omitempty"`
 }
 
 // HasState reports whether Channel is complete.
-func (d DeletedChannel) HasState() bool { return !d.DeletedAt.IsZero() }
+func (d DeletedChannel) HasState() bool { return !d.DeletedAt.IsZero() && !d.IsOutdated }
+
+// buildOutdatedPuts returns the write, if any, that belongs in the transaction which uses the ID of deleted again.
+func (c *Channels) buildOutdatedPuts(deleted DeletedChannel) ([]Clause, error) {
+	if !deleted.HasState() {
+		return nil, nil
+	}
+	channel := Channel{ID: deleted.Channel.ID, Settings: ChannelSettings{IsSuspended: deleted.Channel.Settings.IsSuspended}}
+	write, err := c.deleted.BuildPut(formatChannelID(channel.ID), DeletedChannel{Channel: channel, DeletedAt: deleted.DeletedAt, IsOutdated: true})
+	return []Clause{write}, err
+}
 
 func formatChannelID(id uint64) string { return strconv.FormatUint(id, 10) }
 

@@ -14,6 +14,8 @@ import (
 const (
 	// restoreBatchSize leaves room within maxOperationCount for three comparisons for each channel, and one for the floor.
 	restoreBatchSize = 40
+	// recreationBatchSize leaves room for the fourth write of each channel that has been deleted.
+	recreationBatchSize = 30
 	// maxRestoreBatchBytes leaves room for one more channel within etcd's limit of 1.5 MiB on a request.
 	maxRestoreBatchBytes = 1 << 20
 	// restoreConcurrency lets etcd commit several batches with one fsync.
@@ -194,8 +196,11 @@ func (c *Channels) createBatches(ctx context.Context, channels []*restoredChanne
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(restoreConcurrency)
 	for len(channels) > 0 && ctx.Err() == nil {
-		count := 0
-		for byteCount := 0; count < min(len(channels), restoreBatchSize) && byteCount < maxRestoreBatchBytes; count++ {
+		count, maxCount := 0, min(len(channels), restoreBatchSize)
+		if slices.ContainsFunc(channels[:maxCount], func(item *restoredChannel) bool { return state.deleted[item.channel.ID].HasState() }) {
+			maxCount = min(maxCount, recreationBatchSize)
+		}
+		for byteCount := 0; count < maxCount && byteCount < maxRestoreBatchBytes; count++ {
 			data, _ := json.Marshal(channels[count].channel) // createBatch reports the error.
 			byteCount += len(data)
 		}
@@ -215,10 +220,12 @@ func (c *Channels) createBatch(ctx context.Context, batch []*restoredChannel, st
 		idKey := formatIDTombstoneKey(item.channel.ID)
 		catalogWrite, catalogErr := c.catalog.BuildPut(item.name, item.channel.buildCatalogEntry())
 		idWrite, idErr := c.tombstones.BuildPut(idKey, struct{}{})
+		outdatedWrites, outdatedErr := c.buildOutdatedPuts(state.deleted[item.channel.ID])
 		write, err := c.BuildPut(item.name, item.channel)
-		if err := cmp.Or(catalogErr, idErr, err); err != nil {
+		if err := cmp.Or(catalogErr, idErr, outdatedErr, err); err != nil {
 			return err
 		}
+		clauses = append(clauses, outdatedWrites...)
 		clauses = append(clauses, catalogWrite, idWrite,
 			c.tombstones.BuildCondition(item.name, state.tombstoneRevisions[item.name]), c.tombstones.BuildCondition(idKey, state.tombstoneRevisions[idKey]))
 		if index > 0 { // CompareAndSwap adds the first channel.

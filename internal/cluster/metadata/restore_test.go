@@ -131,3 +131,33 @@ func TestChannelWhoseDeletionIsForgottenReturnsSuspended(t *testing.T) {
 		}
 	})
 }
+
+func TestRestoreTakesNoEarlierDeletionForThatOfThePreviousRelease(t *testing.T) {
+	for _, isRestored := range []bool{true, false} {
+		memnet.RunTest(t, func(t *testing.T) {
+			channels, ctx := metadata.NewChannels(metadatatest.StartEtcdInMemory(t).NewClient(t)), t.Context()
+			backup := metadata.ChannelBackup{Channels: map[string]metadata.Channel{}}
+			for index := range 50 { // They exceed one transaction.
+				backup.Channels[fmt.Sprint("shop-", index)] = metadata.Channel{ID: uint64(index + 1)}
+			}
+			_, err := channels.Restore(ctx, backup)
+			require.NoError(t, err)
+			for name, channel := range backup.Channels {
+				_, err = channels.Delete(ctx, name)
+				require.NoError(t, err)
+				if !isRestored {
+					_, err = channels.CreateWithUsedID(ctx, name, channel, func() error { return nil })
+					require.NoError(t, err)
+				}
+			}
+			outcome, err := channels.Restore(ctx, backup)
+			require.NoError(t, err)
+			require.Empty(t, outcome.SuspendedNames)
+			_, err = channels.CompareAndDelete(ctx, "absent", 0, channels.BuildClearing()) // The previous release stores no last state.
+			require.NoError(t, err)
+			outcome, err = channels.Restore(ctx, backup)
+			require.NoError(t, err)
+			assert.Len(t, outcome.SuspendedNames, len(backup.Channels), "isRestored=%v", isRestored)
+		})
+	}
+}
