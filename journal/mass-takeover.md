@@ -34,7 +34,17 @@ channel's condition has failed, the batch is halved until that swap is alone. [A
 ## Results
 
 The figures are the p50 and p99 of the time from the kill until an encoder is accepted again, in milliseconds. The kill itself takes 0.1 s or more. One machine ran all nodes and
-the load generator, with 1/50 of the usual bitrates, and its host withheld CPU time, so **every run is invalid as a timing.** "Before" is `c671766a`. "After" also has other changes of that day.
+the load generator, with 1/50 of the usual bitrates, and its host withheld CPU time, so **nearly every run is invalid as a timing:** of the first table, only one before and two after, with 480 channels, are valid.
+"Before" is `c671766a`. "After" also has other changes of that day. The runs alternated.
+
+| Channels, origins, cores | Before, three runs | After, three runs | Longest interval of the recorded channels: before; after | Deal reach of the worst second: before; after |
+|---|---|---|---|---|
+| 480, 12, 10 | 396 / 832; 325 / 828; 345 / 690 | **147 / 367; 184 / 352; 155 / 376** | 759 to 898; 429 to 603 | 95.4 to 95.5%; 95.3 to 95.7% |
+| 1,000, 6, 8 | 2,150 / 4,283; 1,827 / 3,799; 1,688 / 3,174 | 905 / 1,957; 572 / 1,926; 702 / 1,175 | 1,386 to 2,050; 1,426 to 2,221 | 38.2 to 95.3%; 95.0 to 95.5% |
+| 1,800, 6, 14 | 1,888 / 3,347; 1,887 / 3,937; 2,266 / 4,399 | 872 / 1,923; 694 / 1,549; 812 / 1,528 | 881 to 1,671; **1,427 to 2,086** | 92.2 to 94.9%; 94.2 to 94.9% |
+
+The recorded channels lost 48 frames in one run before, and none after. With 300 channels per origin, the most watched ones wait longer than with the slots, because all seals and
+reconnections share their queues. One run after suspended 150 of the 1,000 channels. An earlier series had more withheld CPU time:
 
 | Channels, origins, cores | Before, three runs | After, three runs |
 |---|---|---|
@@ -61,7 +71,7 @@ One writer's drain, kill and partition put at most 217, 301 and 532 ms between p
 
 - **A cheaper takeover alone would help.** With the slots it gained nothing on busy cores: half a second at p90 was the wait for one.
 - **Without slots, nothing needs a limit.** With 1,000 channels on saturated cores, the longest interval of the recorded channels rose from 1.6 to 1.9 s to 2.3 to 3.6 s, and origins suspended
-  149 to 433 channels instead of none. On 60 small machines, watched channels were as late as the others. All replays entered the queues at once, so the pacing was added. Those two cases have not run with it.
+  149 to 433 channels instead of none. On 60 small machines, watched channels were as late as the others. All replays entered the queues at once, so the pacing was added. The second case has not run with it.
 - **Simultaneous placements are harmless.** A batch saw the loads from before its first swap, and 300 starts then needed 70 s of rebalancing. A batch now counts its own placements.
 
 ## What was not built
