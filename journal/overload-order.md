@@ -75,7 +75,8 @@ With 120%, the first step alone took the return from 2 to 69%. On arrival, the l
 - With aligned barriers, no edge notices a paused relay early. The longest interval at the first edge with a part was 606 to 621 ms in `relay.yaml`, against 508 to 566.
   That of a viewer was 620 to 699 ms against 619 to 655 (one run each; 578 to 801 ms in a run beside a compiler).
 - A link to an overloaded writer times out after 6 s instead of 2.
-- While its relays answer and pass nothing, an edge's smaller channels turn to the origins up to 16 s later than its largest.
+- While its relays answer and pass nothing, an edge's smaller channels turn to the origins up to 16 s later than its largest. An independent test found that this stopped 16 channels for 6.9 s
+  instead of 1.9 when relays were cut off from the origins. The first timely answer of an origin now ends that delay for all.
 
 ## What remains
 

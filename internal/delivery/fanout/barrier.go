@@ -183,6 +183,7 @@ func (t *tree) handleBarrierResults(now time.Duration, sender *parent, received 
 		if t.isRemote(sender) && result.Status != partlog.BarrierMoved && (t.self.Role != topology.RoleEdge || t.hasRelays()) {
 			result.Writer = "" // A direct subscription would need another far link, and carry the channel across it again.
 		}
+		t.observeFallback(now, state, sender, received.barrierStart, result.Confirmation)
 		t.handleBarrierResult(now, state, sender, received.barrierStart, result)
 		if result.Status == partlog.BarrierConfirmed && sender == state.route.parent {
 			state.upstream.addRoundTrip(now, now-received.barrierStart)

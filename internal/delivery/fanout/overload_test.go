@@ -99,6 +99,20 @@ func TestEdgeWhoseRelaysAnswerTurnsToTheOriginsByAudience(t *testing.T) {
 	}
 }
 
+func TestAllChannelsTurnToTheOriginsSoonIfTheRelaysAreCutOffFromThem(t *testing.T) {
+	forEachSeed(t, 10, func(t *testing.T, seed uint64) {
+		s := newSimulator(t, seed, 0, map[topology.Role]int{topology.RoleOrigin: 4, topology.RoleRelay: 2, topology.RoleEdge: 1})
+		for _, relay := range s.listNodes(topology.RoleRelay) {
+			relay.tree.directory = staticDirectory{}
+		}
+		s.addChannels(16)
+		s.runFor(originFallbackDelay + 2*barrierInterval)
+		for name, state := range s.nodes["edge-000"].tree.channels {
+			require.NotZero(t, state.resultStart, name)
+		}
+	})
+}
+
 func TestOnlyLinksWithMuchMediaAreIsolatedWhenSeveralAreLate(t *testing.T) {
 	light, heavy := &parent{recentSize: minBacklogSize / 2}, &parent{recentSize: minBacklogSize}
 	late := tree{unansweredParents: []*parent{light, heavy}}

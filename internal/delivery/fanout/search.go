@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/partlog"
 )
 
 const (
@@ -24,7 +25,8 @@ const (
 	rankedProbeInterval, maxRankedProbeInterval = 25 * time.Millisecond, 2 * time.Second
 	// originFallbackDelay is how long an edge probes only relays before it also probes origins.
 	originFallbackDelay = 1500 * time.Millisecond
-	// While relays answer, they probe the same origins, which are probably slow. Each of an edge's searches then waits longer than the one before it.
+	// While relays answer, they probe the same origins, which are probably slow. Each of an edge's searches then waits longer than the one before it,
+	// until one shows that the fault is the relays'.
 	rankedFallbackDelay, maxRankedFallbackDelay = 2 * time.Second, 16 * time.Second
 	// avoidanceDuration is how long a channel avoids a parent that refused it, or an origin that failed it.
 	avoidanceDuration = 10 * time.Second
@@ -118,6 +120,20 @@ func (t *tree) rankSearches(now time.Duration) {
 	}
 }
 
+// observeFallback ends the ranked delay of an edge's other searches if an origin has passed a barrier that the relays have not.
+func (t *tree) observeFallback(now time.Duration, state *channel, sender *parent, start time.Duration, confirmation partlog.Confirmation) {
+	isTimely := confirmation.Status == partlog.BarrierConfirmed && now-start < staleAfter+sender.roundTrip && confirmation.QueueDelay < partlog.SaturatedDelay
+	if t.self.Role != topology.RoleEdge || sender.isRelay() || sender == state.route.parent || !isTimely || start-state.route.outageStart() < originFallbackDelay {
+		return
+	}
+	for _, other := range t.channelList {
+		if outageStart := other.route.outageStart(); other != state && outageStart >= t.fallbackPassedAt && now > outageStart {
+			t.probeAt(min(other.search.nextProbeAt, max(now, outageStart+originFallbackDelay)), other)
+		}
+	}
+	t.fallbackPassedAt = now
+}
+
 // selectOutageProbes returns the nodes to probe now for a channel that has no working parent.
 func (t *tree) selectOutageProbes(now time.Duration, state *channel) (targets []topology.Node) {
 	search, outageDuration := &state.search, now-state.route.outageStart()
@@ -134,7 +150,7 @@ func (t *tree) selectOutageProbes(now time.Duration, state *channel) (targets []
 	interval = max(interval, search.minProbeInterval, min(time.Duration(search.rank)*rankedProbeInterval, outageDuration/4, maxRankedProbeInterval))
 	interval -= time.Duration(t.random.Int64N(int64(interval / 4)))
 	fallbackDelay := originFallbackDelay
-	if search.relayAnsweredAt > max(state.route.outageStart(), now-2*maxRankedProbeInterval) {
+	if search.relayAnsweredAt > max(state.route.outageStart(), now-2*maxRankedProbeInterval) && t.fallbackPassedAt <= state.route.outageStart() {
 		fallbackDelay += min(time.Duration(search.rank)*rankedFallbackDelay, maxRankedFallbackDelay)
 	}
 	if len(targets) == 0 || outageDuration >= fallbackDelay {

@@ -51,6 +51,8 @@ type tree struct {
 	rankings map[topology.Role]*ranking
 	// nearAddresses holds the candidates for a standby link that need none.
 	nearAddresses map[string]bool
+	// fallbackPassedAt is when an origin last passed, in time, the probe of a channel that relays had failed.
+	fallbackPassedAt time.Duration
 	// unansweredParents have answered no part of the last periodic barrier.
 	unansweredParents []*parent
 	unsentAnswers     []*barrierAnswer
