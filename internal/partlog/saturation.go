@@ -159,7 +159,7 @@ func calculateAllowance(queueDelay time.Duration) time.Duration {
 }
 
 func (n *Node) updateCommonDelay() {
-	n.commonDelay = max(min(2*n.overload.sharedDelay, ProgressTimeout), calculateAllowance(n.GetQueueDelay()))
+	n.commonDelay = max(min(2*n.overload.sharedDelay, ProgressTimeout), calculateAllowance(n.GetLoadDelay()))
 }
 
 // getRetryInterval returns the period of probes and of other repeated requests. It grows with the node's queues, which they lengthen.

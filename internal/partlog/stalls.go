@@ -17,7 +17,7 @@ const (
 	// maxStallRatio bounds the prediction by the shortest of those stalls, so that one fault among short stalls does not count.
 	maxStallRatio = 4
 	// stallDelayDivisor converts a stall to the queue delay whose timeouts outlast it.
-	stallDelayDivisor = 4
+	stallDelayDivisor = 6
 	// maxStallFreeDuration without a stall ends the prediction.
 	maxStallFreeDuration = 5 * time.Second
 	// minSlowShare of the last slowPeriodCount periods in stalls makes a node slow.

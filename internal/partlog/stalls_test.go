@@ -23,9 +23,9 @@ func TestRecurringStallsLengthenTimeoutsAndAreNoLoad(t *testing.T) {
 		expected time.Duration
 	}{
 		"three may be faults":         {[]time.Duration{long, long, long}, 0},
-		"four recur":                  {[]time.Duration{long, long / 2, long / 2, long / 2}, long / stallDelayDivisor},
+		"four recur":                  {[]time.Duration{long, long / 2, long / 2, long / 2}, 66 * time.Millisecond},
 		"short ones fit the timeouts": {[]time.Duration{short, short, short, short}, 0},
-		"one pause among short ones":  {[]time.Duration{TickInterval, TickInterval, TickInterval, 2 * time.Second}, TickInterval},
+		"one pause among short ones":  {[]time.Duration{TickInterval, TickInterval, TickInterval, 2 * time.Second}, 13 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startLargeCluster(t, 3, 0)
@@ -34,6 +34,7 @@ func TestRecurringStallsLengthenTimeoutsAndAreNoLoad(t *testing.T) {
 			require.Equal(t, test.expected, n.GetQueueDelay())
 			require.Equal(t, cpuSpare, n.cpuState)
 			require.Equal(t, probeInterval, n.getRetryInterval())
+			require.Zero(t, n.commonDelay, "a node that stalls replaces others as quickly as before")
 			c.runWithQueueDelay(maxStallFreeDuration+2*stallPeriod, 0)
 			require.Zero(t, n.GetQueueDelay())
 		})
