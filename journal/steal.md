@@ -27,7 +27,7 @@ Stalls and load were one number. They need opposite answers: a stall needs a lon
 
 | Part | Rule | File |
 |---|---|---|
-| Stalls | After stalls in four half seconds of 16 s, a node expects the longest again, up to four times the fourth longest. It announces a quarter of that as its queue delay, from which peers, encoders and children already derive their timeouts. | `stalls.go` |
+| Stalls | After stalls in four half seconds of 16 s, a node expects the longest again, up to four times the fourth longest. It announces a sixth of that as its queue delay, from which peers, encoders and children already derive their timeouts. | `stalls.go` |
 | Load | One of five states, with one table of what each permits. Every message has it. `Health` describes only the disk. | `cpu_state.go` |
 | Saturation | It ends when three samples in a row are timely, and it must outlast three expected stalls before it suspends a channel. | `saturation.go` |
 | Handovers for CPU time | The sender has a burst of 32 if most peers have spare CPU time, 16 after a failover and otherwise 4, and then its share of 50 a second. The receiver admits 8 and then 2 a second, and refuses when it is busy. A returned origin gets none for 5 s. A running channel moves once a minute. | `relocation.go` |
@@ -47,7 +47,7 @@ In the simulation, 192 channels on 24 origins, for 60 s from the 5th second of s
 | A stall's backlog is no saturation; a slow writer is known after 6 s instead of 16 | 26, 18, 23 | 1, 0, 0 | Up to 0.07% |
 | A wider margin of balance; referrals | 20, 20, 12 | 0 | Up to 0.13% |
 
-Half or more of the rest are stores that settle after the takeovers of the onset. From the 15th second, 96 channels have 0 and 0 in 30 s, against 28 and 26.
+Half or more of the rest are stores that settle after the takeovers of the onset.
 
 | One change | Before | After |
 |---|--:|--:|
@@ -68,10 +68,27 @@ Of the 24 runs of scenarios, four before and three after had a late load generat
 | Nine pauses of a writer: longest interval between parts | 505 to 611 ms | 504 to 582 ms |
 | Three losses and returns of a zone: the same | 394 to 508 ms | 335 to 351 ms |
 
+## How long to wait
+
+The figures above are for a quarter of the stall, which a node also added to its own timeouts. That nearly doubled the time in which a paused writer on such a host is replaced, because a query counted its own node's stalls three times.
+These are six simulated seeds of 96 channels, for 60 s from the 15th second of steal, after which three writers were paused in turn.
+
+| Announced share of the stall | Added to the node's own timeouts | Takeovers in 576 channel minutes | Median time to replace a paused writer |
+|---|---|--:|--:|
+| Before | | 647 | 0.95 s |
+| A quarter | Yes | 2 | 1.75 s |
+| A sixth | Yes | 18 | 1.5 s |
+| An eighth | Yes | 27 | 1.4 s |
+| **A sixth** | **No** | 40 | 0.8 s, and up to 2.2 s |
+| An eighth | No | 33 | 1.0 s, and up to 2.6 s |
+
+The last two do not differ beyond chance. The chosen row extrapolates to 140 takeovers a minute for 2,000 channels, above the target of 50, and the second to 7. We chose the quick failover: it decides the deal reach in a fault, and the
+machines that counted causes had only 3 silent writers, so the model's stalls are probably longer than theirs. `stallDelayDivisor` is the one number to change if a run shows otherwise.
+
 ## Costs
 
-- **A writer whose host stalls it is replaced later if it is paused or cut off.** Its encoder waits for 600 ms after stalls of 80 to 150 ms, 1.2 s after up to 300 ms, and 2.4 s beyond, and its peers for 220 ms
-  and twice the stall. These figures follow from the rules, and were not measured. A killed one is replaced as quickly as before, and so is any writer without recurring stalls.
+- **A writer whose host stalls it can be replaced later than 800 ms if it is paused or cut off.** Its encoder waits for 600 ms after stalls of 115 to 225 ms, 1.2 s after up to 450 ms, and 2.4 s beyond. Its peers wait for 220 ms
+  and four thirds of the stall. A killed one is replaced as quickly as before, and so is any writer without recurring stalls.
 - Children wait longer for a silent parent while the channel's writer announces stalls.
 - Viewers of small channels on a stalling host wait its stalls out. In the simulation, the mean age of the newest part is unchanged.
 - `cpu-limit` loses more frames. More channels are suspended there, but these runs cannot tell which change did that.
