@@ -79,10 +79,12 @@ These are six simulated seeds of 96 channels, for 60 s from the 15th second of s
 | A quarter | Yes | 2 | 1.75 s |
 | A sixth | Yes | 18 | 1.5 s |
 | An eighth | Yes | 27 | 1.4 s |
+| A quarter | No | 8 | 1.1 s, and up to 4 s or more |
+| A fifth | No | 11 | 1.85 s, and up to 4 s or more |
 | **A sixth** | **No** | 40 | 0.8 s, and up to 2.2 s |
 | An eighth | No | 33 | 1.0 s, and up to 2.6 s |
 
-The last two do not differ beyond chance. The chosen row extrapolates to 140 takeovers a minute for 2,000 channels, above the target of 50, and the second to 7. We chose the quick failover: it decides the deal reach in a fault, and the
+Each median is of 18 pauses on hosts with different shares, so neighbouring rows do not differ beyond chance. The chosen row extrapolates to 140 takeovers a minute for 2,000 channels, above the target of 50, and a quarter without own timeouts to 28. We chose the quick failover: it decides the deal reach in a fault, and the
 machines that counted causes had only 3 silent writers, so the model's stalls are probably longer than theirs. `stallDelayDivisor` is the one number to change if a run shows otherwise.
 
 ## Costs

@@ -179,10 +179,15 @@ func TestWriterThatKeepsStallingLosesOnlyItsWatchedChannelsOnce(t *testing.T) {
 		slow.stealCPU(&share)
 		w.runUntil(w.now + 10*time.Second)
 		require.Equal(t, len(ownShows), len(w.listShowsOf(slow)), "short stalls move nothing")
-		for ; share < 0.45; w.runUntil(w.now + 2*time.Second) {
-			share += 0.1
+		// Stalls that grow faster than their prediction would count as a pause.
+		var stallRepeatedly func(stall time.Duration)
+		stallRepeatedly = func(stall time.Duration) {
+			slow.process.processor.stalledUntil = w.now + stall
+			w.schedule(2*stall, func() { stallRepeatedly(min(stall*21/20, 400*time.Millisecond)) })
 		}
-		w.runUntil(w.now + 10*time.Second)
+		share = 0
+		stallRepeatedly(100 * time.Millisecond)
+		w.runUntil(w.now + 20*time.Second)
 		require.NotEqual(t, slow.identity.Name, w.shows[0].state.WriterName())
 		require.Equal(t, slow.identity.Name, ownShows[len(ownShows)-1].state.WriterName())
 		require.Zero(t, w.measureStability(10 * time.Second).countsByReason["handover_cpu"])
