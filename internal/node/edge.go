@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -51,13 +52,7 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 	config.Name, config.MaxChannelCount = node.self.Name, fanout.ChannelCapacity(applyMemoryLimit())
 	enlargeHeapGoal(128 << 20)
 	catalog := node.addCatalog(config.TokenKeys)
-	config.FindChannel = func(name string) edge.CatalogEntry {
-		entry, absentAt := catalog.FindEntry(name)
-		return edge.CatalogEntry{
-			Exists: entry.Exists(), IsPublic: entry.Value.IsPublic, RequiresToken: entry.Value.RequiresToken, ID: entry.Value.ID, AbsentAt: absentAt,
-			IsTakenDown: entry.Value.IsSuspended, RevocationID: entry.Value.RevocationID, Revision: entry.Revision,
-		}
-	}
+	config.FindChannel = func(name string) edge.CatalogEntry { return convertCatalogEntry(catalog.FindEntry(name)) }
 	config.GetCatalogConfirmationTime, config.Suspensions = catalog.ConfirmationTime, suspension.NewDetector(suspension.ReadBootTime)
 	tree := node.addFanout(fanout.Config{})
 	config.Watcher, config.IsBroadcasting = tree, node.addBroadcastHint(tree, func(name string) bool { return config.FindChannel(name).Exists })
@@ -74,12 +69,19 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 	}
 	catalog.Subscribe(func(change metadata.Change[metadata.CatalogEntry]) {
 		if !change.Current.Exists() {
-			server.ObserveDeletion(node.ctx, change.Current.Key)
+			server.ObserveDeletion(node.ctx, change.Current.Key, convertCatalogEntry(change.Previous, time.Time{}))
 		}
 	})
 	node.httpServer = server
 	node.statusSources = append(node.statusSources, server, &r.playbackKeys)
 	return nil
+}
+
+func convertCatalogEntry(entry metadata.Entry[metadata.CatalogEntry], absentAt time.Time) edge.CatalogEntry {
+	return edge.CatalogEntry{
+		Exists: entry.Exists(), IsPublic: entry.Value.IsPublic, RequiresToken: entry.Value.RequiresToken, ID: entry.Value.ID, AbsentAt: absentAt,
+		IsTakenDown: entry.Value.IsSuspended, RevocationID: entry.Value.RevocationID, Revision: entry.Revision,
+	}
 }
 
 // playbackKeyFile is the setting that control nodes, routers and edges share to sign and verify playback tokens.

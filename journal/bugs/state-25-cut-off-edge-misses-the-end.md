@@ -15,6 +15,9 @@ every 300 ms. Its gap then has the same numbers as that of other edges. In 4 of 
 | Let edges read `logs/`, which has the end for a minute | It would give the most exposed role every channel's log state. |
 | Let edges watch `broadcasts/` | Every edge would get every show's changes. |
 
+**A regression of the fix,** found by an independent test: the cut-off edge used the access rule of its last view, so it served the final playlist of a channel that had since been made private without a token.
+It now adds the restrictions of the catalog's last entry.
+
 **Cost.** One more change of `broadcasts/` per show, which routers, origins and archivers receive.
 
 **Remains.** The entry is deleted with the writer's release, so an edge that also lacks etcd for that second has no final playlist. Nor has one whose writer is of the previous release.

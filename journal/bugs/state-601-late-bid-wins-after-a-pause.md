@@ -7,10 +7,10 @@
 **Cause.** The end was compared with the lower bound of the arrival, which a stall moves to its own start. "May have been in time" was answered as "was in time".
 
 **Fix.** An update needs the upper bound too, less the error of the conversion between the two nodes' clocks, which counts as 20 to 200 ms. The control node's own uncertainty is not tolerated.
-An update that may have been on either side gets 503 and has no effect. An end in that state still counts, because it competes with nobody and precedes the `cue.ended`.
+An update that may have been on either side gets 503 and has no effect. So does an end. At first it still counted, and an independent test showed a lot that had expired reported as sold out.
 
 **Rejected.** The upper bound alone refuses timely bids through far control nodes again. A 404 would claim that the bid was late.
 
 **Cost.** A timely bid over HTTP/2 gets 503 if its control node is paused across the end. With HTTP/1.1 the kernel has its time.
 
-**Test.** `TestBidThatAStallMayHaveHeldBackUntilAfterThePlannedEndHasNoEffect`.
+**Tests.** `TestBidThatAStallMayHaveHeldBackUntilAfterThePlannedEndHasNoEffect` and `TestSoldOutThatAStallMayHaveHeldBackUntilAfterThePlannedEndHasNoEffect`.

@@ -36,6 +36,8 @@ type channel struct {
 	isPublic atomic.Bool
 	// unended is nil unless the last window that the edge had lacks an end record.
 	unended atomic.Pointer[unendedBroadcast]
+	// deletedEntry is nil until the catalog has lost the channel, and is then its last entry.
+	deletedEntry atomic.Pointer[CatalogEntry]
 }
 
 // rungRequest holds the arguments of fanout.View.RequestRungs, or without isLeased those of FetchPayload.

@@ -50,16 +50,20 @@ type unendedBroadcast struct {
 // trackDeletion is called with each view of the channel.
 func (c *channel) trackDeletion(view fanout.View, table *deletedChannelTable) {
 	defer func() {
+		if c.deletedEntry.Load() != nil {
+			c.access = c.applyLaterRestrictions(c.access)
+		}
 		c.isPublic.Store(c.access.id != 0 && c.access.id == view.ChannelID && !c.access.requiresToken && !c.access.isTakenDown)
 		c.trackUnended(view)
 	}()
 	if !view.IsDeleted && c.config.FindChannel != nil {
 		if entry := c.config.FindChannel(c.name); entry.Exists && entry.ID == view.ChannelID {
-			c.access = knownAccess{entry.ID, entry.Revision, entry.RequiresToken || c.config.TokenKeys != nil && !entry.IsPublic, entry.IsTakenDown}
+			c.access = c.convertEntry(entry)
 		}
 		c.access.requiresToken, c.access.isTakenDown = c.access.requiresToken || c.config.isTokenRequiredByWriter(&view), c.access.isTakenDown || view.IsTakenDown
 		return
 	}
+	c.access = c.applyLaterRestrictions(c.access)
 	last := view.Window.Last()
 	if last == nil || last.Kind != media.KindEnd || view.IsUnlisted || c.access.id == 0 || c.access.id != view.ChannelID || c.access.isTakenDown {
 		return
@@ -68,6 +72,25 @@ func (c *channel) trackDeletion(view fanout.View, table *deletedChannelTable) {
 		table.add(c, c.access, buildFinalWindow(&source.Header, &last.Header))
 		c.access = knownAccess{}
 	}
+}
+
+func (c *channel) convertEntry(entry CatalogEntry) knownAccess {
+	return knownAccess{entry.ID, entry.Revision, entry.RequiresToken || c.config.TokenKeys != nil && !entry.IsPublic, entry.IsTakenDown}
+}
+
+// applyLaterRestrictions adds those of the catalog's last entry. An edge that is cut off from its parents has had no view since they were made.
+func (c *channel) applyLaterRestrictions(access knownAccess) knownAccess {
+	var entry CatalogEntry
+	if c.config.FindChannel != nil {
+		entry = c.config.FindChannel(c.name)
+	}
+	if deleted := c.deletedEntry.Load(); deleted != nil && entry.ID != access.id {
+		entry = *deleted
+	}
+	if later := c.convertEntry(entry); entry.Exists && later.id == access.id && later.revision >= access.revision {
+		access.requiresToken, access.isTakenDown = access.requiresToken || later.requiresToken, access.isTakenDown || later.isTakenDown
+	}
+	return access
 }
 
 // trackUnended allocates only when the access rule or the init sections change.
@@ -85,11 +108,18 @@ func (c *channel) trackUnended(view fanout.View) {
 	}
 }
 
-// ObserveDeletion is called when the catalog loses a channel, and does not block. The writer serves the end record for only a second,
+// ObserveDeletion is called with the last entry of a channel that the catalog has lost, and does not block. The writer serves the end record for only a second,
 // so an edge that is cut off from it meanwhile takes the end from etcd.
-func (e *Edge) ObserveDeletion(ctx context.Context, name string) {
+func (e *Edge) ObserveDeletion(ctx context.Context, name string, entry CatalogEntry) {
 	served := e.channels.find(name)
-	if served == nil || served.unended.Load() == nil {
+	if served == nil {
+		return
+	}
+	served.deletedEntry.Store(&entry)
+	if last := served.convertEntry(entry); last.requiresToken || last.isTakenDown {
+		served.isPublic.Store(false)
+	}
+	if served.unended.Load() == nil {
 		return
 	}
 	go func() {
@@ -97,12 +127,16 @@ func (e *Edge) ObserveDeletion(ctx context.Context, name string) {
 		defer cancel()
 		for wait.Sleep(ctx, endPollInterval) {
 			unended := served.unended.Load()
-			if unended == nil || unended.isTakenDown {
+			if unended == nil {
+				return
+			}
+			access := served.applyLaterRestrictions(unended.knownAccess)
+			if access.isTakenDown {
 				return
 			}
 			end, isPending, err := served.config.ReadEnd(ctx, name, unended.id)
 			if end != nil && served.unended.Load() != nil {
-				e.channels.deleted.add(served, unended.knownAccess, buildFinalWindow(&unended.source, end))
+				e.channels.deleted.add(served, access, buildFinalWindow(&unended.source, end))
 			}
 			if !isPending && err == nil {
 				return

@@ -142,13 +142,15 @@ func TestLastAccessRuleAppliesBeforeADeletedChannelsEndArrives(t *testing.T) {
 }
 
 func TestEdgeThatMissesTheEndRecordTakesItFromEtcd(t *testing.T) {
-	for _, isPublic := range []bool{true, false} {
+	for _, test := range []struct{ wasPublic, isPublic bool }{{true, true}, {false, false}, {true, false}} {
 		runWithCatalog(t, func(f *fixture, entry *CatalogEntry, prefix string) {
-			entry.IsPublic = isPublic
+			entry.IsPublic = test.wasPublic
 			f.confirm()
 			f.setValidInitSection(f.log.Records[35])
 			f.log.Records[35].InitID++
 			f.confirm()
+			lastEntry := *entry
+			lastEntry.IsPublic, lastEntry.Revision = test.isPublic, entry.Revision+1 // No view follows this change.
 			*entry = CatalogEntry{AbsentAt: time.Now()}
 			end, readCount := f.log.AppendEnd().Header, 0
 			f.edge.channels.config.ReadEnd = func(_ context.Context, name string, channelID uint64) (*media.Header, bool, error) {
@@ -157,12 +159,12 @@ func TestEdgeThatMissesTheEndRecordTakesItFromEtcd(t *testing.T) {
 				}
 				return &end, false, nil
 			}
-			f.edge.ObserveDeletion(f.Context(), "shoes")
+			f.edge.ObserveDeletion(f.Context(), "shoes", lastEntry)
 			f.advance(time.Second)
 			f.update(func(view *fanout.View) { *view = fanout.View{IsAbsent: true} })
 			f.advance(2 * time.Second)
 			f.session = f.openSession()
-			if !isPublic {
+			if !test.isPublic {
 				require.Equal(f, http.StatusForbidden, f.getConfirmed(playlistPath).response().Status())
 			} else {
 				prefix = ""

@@ -80,6 +80,15 @@ func (d commandDates) isInTime(cue *media.Cue) bool {
 	return !cue.Tracking.HasExpired && (cue.IsRunningAt(d.request) || cue.IsRunningAt(d.record))
 }
 
+// mayBeLate reports whether a command that can have been in time can also have arrived after the planned end of cue.
+func (d commandDates) mayBeLate(cue *media.Cue) bool {
+	return d.isInTime(cue) && !cue.IsRunningAt(d.proven) && !cue.IsRunningAt(d.record)
+}
+
+func newUnknownArrivalError(cue *media.Cue) error {
+	return fmt.Errorf("%w: the request may have arrived after cue %q ended at %s", ErrCueOrderUnknown, cue.ID, cue.PlannedEndDate().Format(time.RFC3339Nano))
+}
+
 // limitEffect returns the dates with an effect on or before the last millisecond of a cue that ends at endDate.
 func (d commandDates) limitEffect(endDate time.Time) commandDates {
 	if !d.effect.Before(endDate) {
@@ -130,6 +139,8 @@ func (l cueList) applyCommand(command CueCommand, dates commandDates) (cueList, 
 		return nil, fmt.Errorf("%w: no cue has the ID %q", ErrCueNotRunning, command.ID)
 	case command.Action == CueUpdate:
 		return l.updateCue(index, command, dates)
+	case dates.mayBeLate(&l[index]):
+		return nil, newUnknownArrivalError(&l[index])
 	case dates.isInTime(&l[index]):
 		return l.endCue(index, command.EndReason, dates.limitEffect(l[index].PlannedEndDate())), nil
 	case l[index].EndReason == "" && !l[index].Tracking.HasExpired: // No delayed update may extend the cue after a confirmed end.
@@ -180,8 +191,8 @@ func (l cueList) updateCue(index int, command CueCommand, dates commandDates) (c
 		return nil, nil
 	case !dates.isInTime(current):
 		return nil, fmt.Errorf("%w: cue %q ended at %s", ErrCueNotRunning, current.ID, current.EffectiveEndDate().Format(time.RFC3339Nano))
-	case !current.IsRunningAt(dates.proven) && !current.IsRunningAt(dates.record):
-		return nil, fmt.Errorf("%w: the request may have arrived after cue %q ended at %s", ErrCueOrderUnknown, current.ID, current.PlannedEndDate().Format(time.RFC3339Nano))
+	case dates.mayBeLate(current):
+		return nil, newUnknownArrivalError(current)
 	}
 	if totalDuration, err := next.ParseTotalDuration(); err == nil {
 		endDate, date := current.FirstStartDate().Add(totalDuration), selectLaterTime(dates.record, dates.effect)

@@ -219,6 +219,18 @@ func TestBidThatAStallMayHaveHeldBackUntilAfterThePlannedEndHasNoEffect(t *testi
 	}
 }
 
+func TestSoldOutThatAStallMayHaveHeldBackUntilAfterThePlannedEndHasNoEffect(t *testing.T) {
+	s := startSimulatorWithCue(t, "DURATION=3", "PRICE=1")
+	endDate := s.lastRecord().Cues[0].PlannedEndDate()
+	s.runFor(endDate.Sub(s.now) + time.Second)
+	endAge := s.packager.ConvertToDate(s.now).Sub(endDate)
+	soldOut := buildBid(2, endAge-900*time.Millisecond, endAge+300*time.Millisecond)
+	soldOut.Action, soldOut.EndReason, soldOut.Attributes = packager.CueEnd, media.CueSoldOut, nil
+	soldOut.NodeArrival = packager.NodeArrival{ClockID: 1, Earliest: time.Second, Latest: 2200 * time.Millisecond}
+	require.ErrorIs(t, decideCommand(t, s, soldOut).Err, packager.ErrCueOrderUnknown)
+	require.Empty(t, s.lastRecord().Cues[0].EndReason)
+}
+
 func TestNewTimelineKnowsTheSequencedUpdatesOfFiveSeconds(t *testing.T) {
 	s := startSimulatorWithCue(t, "DURATION=1h", "PRICE=1")
 	for sequence := 2; sequence <= 200; sequence++ {
