@@ -31,21 +31,25 @@ func (f *fixture) stallRepeatedly() {
 
 func TestStarvedWorkerAnswersInTimeDespiteLongStall(t *testing.T) {
 	const longStall = 480 * time.Millisecond
-	for offset := time.Duration(0); offset < eventloop.DefaultBudget; offset += httpserver.TickInterval {
-		runFixture(t, Config{}, func(f *fixture) {
-			f.saturate()
-			f.stallRepeatedly()
-			arrival, stream := time.Now(), f.get(nextPartPath)
-			for !stream.isEnded {
-				if time.Since(arrival) >= offset {
-					f.stall(longStall)
-				} else {
-					f.advance(httpserver.TickInterval)
+	for _, expected := range []*httpserver.Response{notReadyResponse, busyResponse} {
+		for offset := time.Duration(0); offset < eventloop.DefaultBudget; offset += httpserver.TickInterval {
+			runFixture(t, Config{}, func(f *fixture) {
+				if expected == busyResponse {
+					f.saturate()
 				}
-			}
-			f.requireResponse(stream, busyResponse)
-			require.LessOrEqual(t, time.Since(arrival), httpserver.AnswerBound, "stall at %v", offset)
-		})
+				f.stallRepeatedly()
+				arrival, stream := time.Now(), f.get(nextPartPath)
+				for !stream.isEnded {
+					if time.Since(arrival) >= offset {
+						f.stall(longStall)
+					} else {
+						f.advance(httpserver.TickInterval)
+					}
+				}
+				f.requireResponse(stream, expected)
+				require.LessOrEqual(t, time.Since(arrival), httpserver.AnswerBound, "stall at %v", offset)
+			})
+		}
 	}
 }
 
