@@ -47,6 +47,20 @@ The *model* has an eighth of the viewers, and its edges spin for seven times the
 | Model, crowd: bitrate kept | 65% | 79%\* |
 | Model, zone killed: p99, ms | 775\* | 293\* |
 
+These pairs ran at the same moment, with new seeds. The host withheld a tenth of the CPU time in the first and third.
+
+| Case | p99, ms | Points of deal reach lost | Playing viewers' bitrate kept | Late answers |
+|---|--:|--:|--:|--:|
+| 8,000, killed | 727\* to 439 | 0.1 to 0 | 67 to 72% | 0 |
+| 8,000, paused | 1,128 to 1,043\* | 1.1 to 1.0 | 42 to 51% | 0 |
+| 11,000, killed | 1,440\* to 1,195\* | 8.6 to 9.2 | 69% | 25 to **83** |
+| 11,000, killed | 1,731 to 836 | 4.6 to 1.8 | 38 to 44% | 0 to **265** |
+| 6,000 join 1,000 | 587 to 266 | 1.2 to 1.1 | 61 to **77%** | 0 |
+| 7,700 join 1,283 | 993 to 907\* | 0.5 to 0.4 | 52 to **67%** | 0 |
+
+**The cost is late answers with 11,000 viewers,** in two of three runs. The likely cause is the media in due answers, and it was not traced.
+Viewers per server core were 2,340, 2,204\* and 2,258, against 2,112, 2,161 and 2,055\*, with 3,000 viewers on six cores.
+
 ## What lost
 
 | Option | Result |
@@ -63,7 +77,7 @@ The *model* has an eighth of the viewers, and its edges spin for seven times the
 The other changes were not timed apart.
 
 **Workers that share cores.** In a model of six workers on four cores, a zone's return took deal reach to 71%\*, because the empty edge took a third of the CPU time from two full ones. With the equal weights it stayed at 94%\*
-in three runs, of which one fell to 83% at the loss. That case was not repeated with the final weights.
+in three runs, of which one fell to 83% at the loss. With the final weights it ran only while other work took its cores. Those three runs were degraded before the fault, and fell to 16 to 62%\*.
 
 ## What stands in the way
 

@@ -6,9 +6,9 @@
 
 **Cause.** On a saturated worker each request lay unread for 200 ms, and its answer left without a large part. New connections also have ten times the weight of playing viewers' media.
 
-**Fix.** [One write per connection and round](../one-turn-per-connection.md). It fixes the crowd of 6,000.
+**Fix.** [One write per connection and round](../one-turn-per-connection.md). A crowd of 6,000 now leaves 77 to 87% of the bitrate.
 
-**Still open.** A zone's loss still delays parts by up to a second. Each lower weight for new connections cost deal reach.
+**Still open.** A zone's loss still delays parts by a second or more. Each lower weight for new connections cost deal reach.
 
 **Tests.** `TestDeferredReadWaitsOnlyForEarlierWrites`, `TestQueuedInputSharesTheScheduledWrite`, `TestCanceledWriteLosesItsPosition` and `TestDueAnswerWithinTheBudgetOvertakesOthersWithItsMedia`.
 `TestOldRequestsAreAnsweredBeforeAnyMedia` now ages its requests by the whole budget, because younger ones take their media along.
