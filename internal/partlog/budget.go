@@ -16,8 +16,9 @@ const (
 	tokensPerSecond = 10
 	// massFailureTokenCount is what remains when a zone leaves. Repairs resume 4 s later, and the rest after 10 s.
 	massFailureTokenCount = 60
-	// slowSwapTokenCount is what remains after a slow write to etcd, for which an optional change would stop its channel.
-	slowSwapTokenCount = 140
+	// An optional change stops its channel for a write to etcd. For slowSwapPeriod after a slow write, such changes are
+	// slowSwapFactor times rarer, and at least slowSwapPeriod apart. They never cease, because between regions every write is slow.
+	slowSwapPeriod, slowSwapFactor = 2 * time.Second, 4
 	// clusterChangesPerSecond is the rate of optional changes by all origins together.
 	clusterChangesPerSecond = 50
 	// maxRepairCost keeps a writer's rate of repairs at 2.5 a second or more, whatever the cluster's size.
@@ -29,6 +30,8 @@ const (
 type changeBudget struct {
 	// fullAt is the time at which the bucket is full.
 	fullAt time.Duration
+	// slowUntil is slowSwapPeriod after the last slow write. Before it, the next optional change waits for slowChangeAt.
+	slowUntil, slowChangeAt time.Duration
 }
 
 func calculateRefillTime(tokenCount float64) time.Duration {
@@ -36,6 +39,9 @@ func calculateRefillTime(tokenCount float64) time.Duration {
 }
 
 func (b *changeBudget) allows(level priority, now time.Duration) bool {
+	if level == priorityOptional && now < min(b.slowUntil, b.slowChangeAt) {
+		return false
+	}
 	return b.fullAt-now <= calculateRefillTime(float64(priorityOptional-level))
 }
 
@@ -54,6 +60,7 @@ func (b *changeBudget) spend(level priority, originCount int, now time.Duration)
 		cost = min(cost, maxRepairCost)
 	case priorityOptional:
 		cost = min(cost, float64(priorityOptional-priorityRepair))
+		b.slowChangeAt = now + max(slowSwapPeriod, slowSwapFactor*calculateRefillTime(cost))
 	}
 	b.fullAt = max(b.fullAt, now) + calculateRefillTime(cost)
 }

@@ -40,6 +40,8 @@ type follower struct {
 	rewoundAt    time.Duration
 	// isLost reports that the member will sync no further record of this generation.
 	isLost bool
+	// isRepairComplete reports that the member has acknowledged with Message.IsRepairComplete in this generation.
+	isRepairComplete bool
 }
 
 // listProbedFollowers returns a follower for each member that etcd lists.
@@ -110,6 +112,7 @@ func (w *Writer) handleAcknowledgement(message *Message) {
 	}
 	now, probe := w.node.readClock(), message.Probe
 	f.knownDiscontinuityCount = max(f.knownDiscontinuityCount, message.DiscontinuityCount)
+	f.isRepairComplete = f.isRepairComplete || message.IsRepairComplete
 	if message.SyncedCount > f.syncedCount {
 		f.syncedCount, f.progressAt = message.SyncedCount, now
 		w.node.congestion.recordProgress(f.Name, now)

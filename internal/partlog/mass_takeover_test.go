@@ -165,3 +165,54 @@ func TestUnwatchedChannelWaitsWhileOthersAreSuspended(t *testing.T) {
 	}
 	require.NotEqual(t, c.origins[0].Name, c.states[unwatched.Channel].WriterName())
 }
+
+// proposeWithoutPause makes each channel propose its unchanged state at every tick, until isDone or the timeout.
+func (c *largeCluster) proposeWithoutPause(channels []*channel, timeout time.Duration, isDone func() bool) {
+	for end := c.now + timeout; c.now < end && !isDone(); c.runFor(TickInterval) {
+		for _, busy := range channels {
+			busy.propose(busy.state, writeBroadcast)
+		}
+	}
+}
+
+func TestRepairWriteIsSentWhileOtherWritesNeverPause(t *testing.T) {
+	t.Parallel()
+	for _, busyCount := range []int{2, 3, 4 * MaxSwapCount} {
+		c := startLargeCluster(t, 3, busyCount+1)
+		c.runFor(2 * time.Minute)
+		c.swapDelay = probeInterval
+		n := c.node(0)
+		quiet := n.channel(buildRequest(0).Channel)
+		var busyChannels []*channel
+		for index := range busyCount {
+			busyChannels = append(busyChannels, n.channel(buildRequest(3*(index+1)).Channel))
+			busyChannels[index].observeViewerCount(10)
+			c.proposeWithoutPause(busyChannels, 2*TickInterval, func() bool { return false })
+		}
+		for range 3 {
+			revision := quiet.revision
+			quiet.propose(quiet.state, writeRepairDone)
+			c.proposeWithoutPause(busyChannels, repairSwapInterval+3*c.swapDelay, func() bool { return quiet.revision > revision })
+			require.Greater(t, quiet.revision, revision, "%d busy channels", busyCount)
+		}
+	}
+}
+
+func TestSlowWritesReduceOptionalChangesWithoutStoppingThem(t *testing.T) {
+	t.Parallel()
+	for _, originCount := range []int{3, 30, 250} {
+		countChanges := func(slowUntil time.Duration) (count int) {
+			budget := changeBudget{slowUntil: slowUntil}
+			for now := time.Duration(0); now < time.Minute; now += probeInterval {
+				if budget.allows(priorityOptional, now) {
+					budget.spend(priorityOptional, originCount, now)
+					count++
+				}
+			}
+			return count
+		}
+		slowCount := countChanges(time.Hour)
+		require.GreaterOrEqual(t, slowCount, 3, "%d origins", originCount)
+		require.LessOrEqual(t, slowCount, min(countChanges(0)/slowSwapFactor, int(time.Minute/slowSwapPeriod)), "%d origins", originCount)
+	}
+}

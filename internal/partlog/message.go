@@ -197,6 +197,8 @@ type Message struct {
 	Reason Reason
 	// IsWriterDisconnected reports, in TypeWitnessReply, that the sender's connection to the writer has failed, and not recovered.
 	IsWriterDisconnected bool
+	// IsRepairComplete reports, in TypeAcknowledge, that the sender may be removed from the generation's State.IncompleteStores.
+	IsRepairComplete bool
 }
 
 // visitFields defines the encoding of everything but Type and the record's payload.
@@ -235,6 +237,7 @@ func (m *Message) visitFields(f *codec.Fields) {
 	codec.Int(f, 46, &m.GrantRequestedAt)
 	codec.Text(f, 60, &m.Reason)
 	f.Bool(61, &m.IsWriterDisconnected)
+	f.Bool(62, &m.IsRepairComplete)
 }
 
 func (m *Member) visitFields(f *codec.Fields) {

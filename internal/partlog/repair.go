@@ -152,6 +152,17 @@ func (w *Writer) expireIncompleteStores() {
 	}
 }
 
+// removeRepairedStores returns state without the names in IncompleteStores whose repair is complete. A member's own
+// write loses every conflict with a writer that writes without a pause, as in an auction far from etcd's leader.
+func (w *Writer) removeRepairedStores(state State) State {
+	for _, f := range w.followers {
+		if f.isRepairComplete && !w.isFrozen() && slices.Contains(state.IncompleteStores, f.Name) {
+			state.IncompleteStores = removeName(state.IncompleteStores, f.Name)
+		}
+	}
+	return state
+}
+
 // listIncompleteStores returns the State.IncompleteStores of the generation in which members follow closed.
 func (t *takeover) listIncompleteStores(closed State, members []Member, isAbandoned bool) (names []string) {
 	for _, member := range members {

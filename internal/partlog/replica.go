@@ -105,7 +105,9 @@ func (c *channel) handleProbe(request *Message) {
 				r.writerWorkedAt = c.node.readClock()
 			}
 		}
-		c.node.reply(request, r.buildAcknowledgement(request.Probe))
+		response := r.buildAcknowledgement(request.Probe)
+		response.IsRepairComplete = c.repair != nil && c.repair.generation == r.key.Generation && c.repair.isComplete
+		c.node.reply(request, response)
 	}
 }
 

@@ -20,6 +20,11 @@ const (
 	maxSaturatedSwapCount = 8
 	// The delay after a channel's failed swap doubles from the first of these to the second, and is up to half as long again at random.
 	minSwapRetryDelay, maxSwapRetryDelay = probeInterval / 2, 4 * probeInterval
+	// repairSwapInterval is the time between two requests with swaps of rankRepair while other requests are in flight.
+	repairSwapInterval = 2 * pingInterval
+	// eventSwapPause follows a channel's write of events, before the next. An auction far from etcd's leader would otherwise write without
+	// a pause, so that a successor's intent lost every conflict, and the region lease, which is due once per probeInterval, was never proposed.
+	eventSwapPause = probeInterval + TickInterval
 )
 
 // swapRank orders the queued swaps.
@@ -29,9 +34,11 @@ const (
 	// rankEncoderTakeover and rankOtherTakeover are those of running broadcasts, with and without a waiting encoder.
 	rankEncoderTakeover swapRank = iota
 	rankOtherTakeover
+	// rankDueRepair is the position of rankRepair in the order once per repairSwapInterval.
+	rankDueRepair
 	rankChange
 	rankStart
-	// rankRepair waits for an idle etcd and for the end of all takeovers. Any other proposal of its channel replaces it.
+	// rankRepair waits for the end of all takeovers, and for an idle etcd or repairSwapInterval. Any other proposal of its channel replaces it.
 	rankRepair
 )
 
@@ -41,6 +48,8 @@ type swapQueue struct {
 	requestCount int
 	// isCollecting reports that sendQueuedSwaps is about to run, or is running.
 	isCollecting bool
+	// repairDueAt is repairSwapInterval after the last request with a swap of rankRepair.
+	repairDueAt time.Duration
 }
 
 // swapProgress is a channel's share of the swapQueue.
@@ -52,6 +61,8 @@ type swapProgress struct {
 	isSwapping     bool
 	swapRetryAt    time.Duration
 	swapRetryDelay time.Duration
+	// eventSwapDueAt is eventSwapPause after the result of the last writeEvents.
+	eventSwapDueAt time.Duration
 }
 
 type queuedSwap struct {
@@ -79,7 +90,7 @@ func (c *channel) canPropose() bool {
 
 // propose replaces the observed state, unless a proposal is in progress. advance repeats it until it is observed.
 func (c *channel) propose(state State, cause WriteCause) {
-	if !c.canPropose() {
+	if !c.canPropose() || cause == writeEvents && c.node.readClock() < c.eventSwapDueAt {
 		return
 	}
 	n, q := c.node, &c.node.swaps
@@ -98,8 +109,8 @@ func (c *channel) propose(state State, cause WriteCause) {
 
 func (n *Node) maySendSwap(rank swapRank) bool {
 	switch {
-	case rank == rankRepair:
-		return n.swaps.requestCount == 0 && !n.shedding.hasUrgentTakeovers
+	case rank == rankRepair && (n.shedding.hasUrgentTakeovers || n.swaps.requestCount > 0 && n.readClock() < n.swaps.repairDueAt):
+		return false
 	case n.saturation.delay >= SaturatedDelay && n.config.Self.Region == "":
 		return n.swaps.requestCount == 0
 	case n.config.Self.Region != "":
@@ -120,13 +131,18 @@ func (n *Node) sendQueuedSwaps() {
 	if len(q.channels) == 0 || !n.maySendSwap(rankEncoderTakeover) {
 		return
 	}
-	slices.SortFunc(q.channels, func(a, b *channel) int {
-		return cmp.Or(cmp.Compare(a.queuedSwap.rank, b.queuedSwap.rank), compareAudiences(a, b))
-	})
+	isRepairDue := n.readClock() >= q.repairDueAt
+	getRank := func(c *channel) swapRank {
+		if isRepairDue && c.queuedSwap.rank == rankRepair {
+			return rankDueRepair
+		}
+		return c.queuedSwap.rank
+	}
+	slices.SortFunc(q.channels, func(a, b *channel) int { return cmp.Or(cmp.Compare(getRank(a), getRank(b)), compareAudiences(a, b)) })
 	var batch []*channel
 	for _, c := range q.channels {
-		if !n.maySendSwap(c.queuedSwap.rank) || c.queuedSwap.rank == rankRepair && len(batch) > 0 && batch[0].queuedSwap.rank < rankChange {
-			break
+		if !n.maySendSwap(c.queuedSwap.rank) || c.queuedSwap.rank == rankRepair && len(batch) > 0 && batch[0].queuedSwap.rank < rankDueRepair {
+			continue
 		}
 		if c.renewQueuedSwap(); c.queuedSwap != nil {
 			batch = append(batch, c)
@@ -161,16 +177,22 @@ func (c *channel) renewQueuedSwap() {
 func (n *Node) sendSwaps(channels []*channel) {
 	swaps, startedAt := make([]StateSwap, len(channels)), n.readClock()
 	for index, c := range channels {
+		if c.queuedSwap.rank == rankRepair {
+			n.swaps.repairDueAt = startedAt + repairSwapInterval
+		}
 		swaps[index], c.queuedSwap, c.isSwapping = c.queuedSwap.StateSwap, nil, true
 	}
 	n.swaps.requestCount++
 	n.environment.SwapStates(swaps, func(results []SwapResult) {
 		n.swaps.requestCount--
 		if now := n.readClock(); now-startedAt > probeInterval {
-			n.budget.limitTokens(slowSwapTokenCount, now)
+			n.budget.slowUntil = now + slowSwapPeriod
 		}
 		n.swaps.isCollecting = true
 		for index, c := range channels {
+			if swaps[index].Cause == writeEvents {
+				c.eventSwapDueAt = n.readClock() + eventSwapPause
+			}
 			c.handleSwapResult(results[index])
 		}
 		n.sendQueuedSwaps()

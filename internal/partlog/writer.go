@@ -287,9 +287,10 @@ func (w *Writer) updateState() {
 	w.answerCaptionWaiters()
 	state, last := w.channel.state, w.lastAppended
 	if !state.IsClosing && len(w.followers) < len(state.Members) {
-		w.channel.propose(state.retainHolders().setMembers(slices.DeleteFunc(slices.Clone(state.Members), func(member Member) bool {
+		state = state.retainHolders().setMembers(slices.DeleteFunc(slices.Clone(state.Members), func(member Member) bool {
 			return !slices.ContainsFunc(w.followers, func(f *follower) bool { return f.isSameProcess(member) })
-		})), writeDropMember)
+		}))
+		w.channel.propose(state, writeDropMember) // The proposal below can replace this one, and so includes it.
 	}
 	if last == nil || state.IsClosing {
 		return
@@ -315,7 +316,7 @@ func (w *Writer) updateState() {
 	} else if isCurrent && isLimitNear {
 		cause = writeLimit
 	}
-	w.channel.propose(w.captions.recordCaptions(next), cause)
+	w.channel.propose(w.captions.recordCaptions(w.removeRepairedStores(next)), cause)
 }
 
 // isStalled reports whether another origin would be a better writer. One that can replace its stores gets longer,

@@ -14,7 +14,9 @@ const recordsPerCueRevision = 7
 
 // outbox is what a receiver of a channel's events knows.
 type outbox struct {
-	hasCues           bool
+	hasCues bool
+	// hasAuction changes the cue with every record.
+	hasAuction        bool
 	startedBroadcasts map[media.TimelineID]bool
 	// liveBroadcastID is 0 between broadcasts.
 	liveBroadcastID media.TimelineID
@@ -52,7 +54,9 @@ func (c *channel) startEventWorkload() {
 func formatCueID(timeline media.TimelineID) string { return fmt.Sprint("cue-", timeline) }
 
 func (c *channel) setCues(record *media.Record) {
-	if c.hasCues {
+	if c.hasAuction {
+		record.Cues = []media.Cue{{ID: formatCueID(record.Timeline), Revision: int(record.Index) + 1}}
+	} else if c.hasCues {
 		record.Cues = []media.Cue{{ID: formatCueID(record.Timeline), Revision: int(record.Index/recordsPerCueRevision) + 1}}
 	}
 }

@@ -23,6 +23,11 @@ func forEachRegionalWorld(t *testing.T, worldCount uint64, test func(w *world)) 
 
 // forEachLoadedRegionalWorld gives the regions further channels in turn.
 func forEachLoadedRegionalWorld(t *testing.T, worldCount uint64, channelCount int, test func(w *world)) {
+	forEachConfiguredRegionalWorld(t, worldCount, channelCount, func(*channel) {}, test)
+}
+
+// forEachConfiguredRegionalWorld calls configure for each channel before it starts.
+func forEachConfiguredRegionalWorld(t *testing.T, worldCount uint64, channelCount int, configure func(c *channel), test func(w *world)) {
 	t.Parallel()
 	for seed := range worldCount {
 		w := newRegionalWorld(seed)
@@ -30,6 +35,7 @@ func forEachLoadedRegionalWorld(t *testing.T, worldCount uint64, channelCount in
 		for index := range channelCount {
 			c := newChannel(w, fmt.Sprint("channel-", index))
 			c.skipsSequences, c.hasNoReferrals, c.encoderHosts = false, true, w.listRegionHosts(index%regionCount)
+			configure(c)
 			w.channels = append(w.channels, c)
 		}
 		require.NotPanics(t, func() {
