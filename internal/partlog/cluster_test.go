@@ -210,9 +210,16 @@ func (n *testNode) WatchState(name string) {
 	}
 }
 
+func (n *testNode) RequestStateConfirmation() {
+	n.schedule(0, func() {
+		if !n.cluster.isEtcdDown && !n.isUnconfirmed {
+			n.ConfirmStates(n.cluster.now)
+		}
+	})
+}
+
 func (n *testNode) UnwatchState(name string)                                      { delete(n.isWatching, name) }
 func (*testNode) RequestBroadcastConfirmation()                                   {}
-func (*testNode) RequestStateConfirmation()                                       {}
 func (*testNode) ListEntries(Key) []Entry                                         { return nil }
 func (*testNode) ListPositions(Key) []EntryPosition                               { return nil }
 func (*testNode) OnWriterStarted(*Writer)                                         {}

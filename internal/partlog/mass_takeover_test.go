@@ -71,6 +71,21 @@ func TestWriterThatOneMemberReachesIsNotSealedWithoutEtcd(t *testing.T) {
 	require.False(t, c.node(0).channel(request.Channel).writer.isFrozen())
 }
 
+func TestRunningWriterThatRefusesConnectionsIsNotSealedWithoutEtcd(t *testing.T) {
+	t.Parallel()
+	c, request := startLargeCluster(t, 3, 1), buildRequest(0)
+	c.isEtcdDown = true
+	c.runFor(probeInterval)
+	c.killNodes(func(n *testNode) bool { return n == c.node(0) })
+	c.node(1).Acquire(request, func(*Writer, error) {})
+	c.runFor(failureTimeout / 2)
+	c.node(0).isDown, c.node(0).refusesConnections = false, false
+	c.runFor(ProgressTimeout)
+	for index := range c.origins {
+		require.False(t, c.node(index).channel(request.Channel).replica.isSealed, "origin %d", index)
+	}
+}
+
 func TestFailedWritesAreRepeatedWithBackoff(t *testing.T) {
 	t.Parallel()
 	const duration = 10 * time.Second

@@ -25,6 +25,8 @@ type peer struct {
 	isMonitored bool
 	// isDisconnected is set from a connection failure until the next pong, or any message from another region.
 	isDisconnected bool
+	// disconnectedAt is when isDisconnected was last set.
+	disconnectedAt time.Duration
 	answeredAt     time.Duration
 	// returnedAt is when the process registered, if a zone was missing then.
 	returnedAt time.Duration
@@ -152,9 +154,12 @@ func (n *Node) selectMonitoredPeers() {
 // ObserveDisconnection reports that the connection to a node failed or was refused. It only shortens timeouts.
 func (n *Node) ObserveDisconnection(nodeName string) {
 	if p := n.peersByName[nodeName]; n.isDistant(p) {
-		p.isDisconnected = true
+		p.isDisconnected, p.disconnectedAt = true, n.readClock()
 	} else if p != nil && !p.isDisconnected {
 		p.isDisconnected, n.probedAt = true, 0 // No writer may skip the next tick.
+		if p.disconnectedAt = n.readClock(); n.config.Self.Region == "" {
+			n.environment.RequestStateConfirmation() // isWriterProvenStopped needs it.
+		}
 		n.sendPing(p)
 		n.detectMassFailure()
 	}

@@ -78,16 +78,24 @@ func (t *takeover) isQueryOverdue() bool {
 	return n.measureSilence(askedAt) >= probeInterval+2*n.commonDelay && (!isUndecided || age >= barrierTimeout)
 }
 
-// isWriterProvenStopped reports that the writer refuses this node's connections and those of every member, so that a seal cannot
-// stop a channel that could have continued without etcd. The takeover then needs no intent.
+// isWriterProvenStopped reports that the writer refuses this node's connections and those of every member, and that etcd has answered
+// since. A firewall can refuse for a running writer, whose channel a seal would stop until etcd returned. The takeover then needs no intent.
 func (t *takeover) isWriterProvenStopped() bool {
-	return t.isWriterRefusing && len(t.concurringWitnesses) >= len(t.channel.state.Members)-1 && t.node.areStatesFresh()
+	return t.isWriterRefusing && len(t.concurringWitnesses) >= len(t.channel.state.Members)-1 && t.hasEtcdAnsweredSinceRefusal()
 }
 
-// awaitsWitnesses reports whether replies that would save the intent are outstanding. The seals would need the same members.
+func (t *takeover) hasEtcdAnsweredSinceRefusal() bool {
+	n, refusedAt := t.node, t.startedAt
+	if p := n.peersByName[t.channel.state.WriterName()]; p != nil && p.isDisconnected {
+		refusedAt = p.disconnectedAt
+	}
+	return n.stateConfirmedAt >= refusedAt && n.areStatesFresh()
+}
+
+// awaitsWitnesses reports whether replies that would save the intent are outstanding, from members or from etcd. The takeover needs both anyway.
 func (t *takeover) awaitsWitnesses() bool {
-	return t.isWriterRefusing && t.witnessReplyCount == len(t.concurringWitnesses) && t.witnessReplyCount < len(t.channel.state.Members)-1 &&
-		t.node.measureSilence(t.startedAt) < probeInterval
+	isOutstanding := t.witnessReplyCount < len(t.channel.state.Members)-1 || !t.hasEtcdAnsweredSinceRefusal()
+	return t.isWriterRefusing && t.witnessReplyCount == len(t.concurringWitnesses) && isOutstanding && t.node.measureSilence(t.startedAt) < probeInterval
 }
 
 func (t *takeover) handleQueryReply(message *Message) {
