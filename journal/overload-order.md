@@ -81,6 +81,8 @@ With 120%, the first step alone took the return from 2 to 69%. On arrival, the l
 ## What remains
 
 - **The onset.** An origin needs about 2 s to suspend, and the backlog of that time drains at the small difference between its load and its CPU time. With 33%, the top channels stop for 10 to 15 s.
-- **Players race their backup** also for a suspended channel, so most channels have two edges during a shortage and for some seconds after it. That exceeds 20% of spare time.
+- **Players raced their backup** also for a suspended channel in these runs, so most channels had two edges during a shortage and for some seconds after it. That exceeds 20% of spare time.
+  They now try another edge only every 15 to 25 s: a simulated player opens no connection in the first 14 s instead of 7, and 11 in 134 s instead of 21. The runs were not repeated.
+  The check cannot be omitted, because an edge that is cut off during a suspension keeps reporting it. Its viewers now need up to 25 s to leave.
 - **Three of six runs with aligned barriers suspended channels at 120% without a trigger,** and none of three without. The aligned runs needed, and so got, less CPU time. The cause is not established.
 - Relays and edges order only their searches by audience. They suspend no channel, and a broadcast that has not started has no audience.

@@ -20,6 +20,9 @@ const (
 	gapStaleTimeout = 2500 * time.Millisecond
 	// lateSourceTimeout applies while the edge says that no edge has the part. It outlasts the takeover from a paused writer.
 	lateSourceTimeout = 1600 * time.Millisecond
+	// suspensionCheckInterval separates the attempts on other edges while the active one reports a suspension. They have the
+	// same origin, but an edge that has been cut off since does not learn of the suspension's end.
+	suspensionCheckInterval = 20 * time.Second
 	// handshakeTimeout lets the oldest attempt survive a long round trip while newer ones replace each other.
 	handshakeTimeout = 4 * time.Second
 	// maxHandshakeGrace bounds the extra silence that a connection is allowed after a slow handshake.
@@ -58,6 +61,8 @@ type failover struct {
 	overloadCount int
 	// hasPaused reports that it has been busy. A second such refusal without a part in between counts as its failure.
 	hasPaused bool
+	// suspensionCheckTime is the time until which its refusals with the reason suspended count as progress, or 0 before the first.
+	suspensionCheckTime time.Duration
 	// receiveTime is the last arrival of any byte on the active connection, and progressTime that of a new part or
 	// of media bytes.
 	receiveTime  time.Duration

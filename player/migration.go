@@ -45,9 +45,6 @@ func (s *session) scheduleFailback(now time.Duration, active *connection) {
 
 // handleUnavailableEdge follows a 503 whose cause is the active edge itself.
 func (s *session) handleUnavailableEdge(now time.Duration, reason string) {
-	if reason == "suspended" { // Every edge has the same origin.
-		return
-	}
 	s.retryBudget.recordFailure()
 	if reason == "draining" || s.retryBudget.delay() == 0 {
 		s.recordEdgeFailure()

@@ -96,6 +96,27 @@ func TestPlayerPausesAtABusyEdgeWithoutAnotherConnection(t *testing.T) {
 	assert.Zero(t, s.connectCount)
 }
 
+func TestPlayerOfASuspendedChannelRarelyTriesOtherServers(t *testing.T) {
+	s := startSteadySession(t)
+	s.setFault(primary, faultSuspended)
+	s.setFault(backup, faultSuspended)
+	s.connectCount = 0
+	s.runFor(14 * time.Second)
+	assert.Zero(t, s.connectCount)
+	s.runFor(2 * time.Minute)
+	assert.LessOrEqual(t, s.connectCount, 12)
+	s.clearFaults()
+	s.runFor(3 * time.Second)
+	assert.Equal(t, player.StatePlaying, s.getStatus().State)
+}
+
+func TestPlayerLeavesAnEdgeThatMissesTheEndOfASuspension(t *testing.T) {
+	s := startSteadySession(t)
+	s.setFault(primary, faultSuspended)
+	s.runFor(29 * time.Second)
+	assert.Equal(t, player.StatePlaying, s.getStatus().State)
+}
+
 func TestRetryBudgetBoundsConnectionsToStarvedEdges(t *testing.T) {
 	s := startSteadySession(t)
 	s.setFault(primary, faultStarved)

@@ -59,6 +59,8 @@ const (
 	// faultBusy asks for a pause in answer to every third playlist request, and faultAlwaysBusy to all.
 	faultBusy
 	faultAlwaysBusy
+	// faultSuspended is faultCutOff at an edge that has learned of a suspension.
+	faultSuspended
 )
 
 type testConnection struct {
@@ -199,7 +201,7 @@ func (s *session) serve(request *heldRequest) bool {
 		s.refuse(request, http.StatusServiceUnavailable)
 	case fault == faultSlow && !request.Position.IsBefore(s.channel.last().Position):
 		return false
-	case fault != faultCutOff && fault != faultLateSource && s.channel.hasReached(request.Position):
+	case fault != faultCutOff && fault != faultLateSource && fault != faultSuspended && s.channel.hasReached(request.Position):
 		if request.Kind != player.RequestPlaylist {
 			return s.serveMedia(request) || s.serve(request)
 		}
@@ -278,7 +280,7 @@ func (s *session) completeBody(id player.RequestID, byteCount int) {
 func (s *session) refuse(request *heldRequest, status int) {
 	reason := map[serverFault]string{
 		faultDraining: "draining", faultStarved: "overloaded", faultOverloaded: "overloaded", faultNotLive: "not-live",
-		faultCutOff: "unconfirmed", faultShed: "rung-shed", faultBusy: "busy", faultAlwaysBusy: "busy",
+		faultCutOff: "unconfirmed", faultShed: "rung-shed", faultBusy: "busy", faultAlwaysBusy: "busy", faultSuspended: "suspended",
 	}[s.faults[request.Source.Server]]
 	s.deliverResponseAt(max(s.now+s.roundTrip/2, s.linkFreeTime), request, true, func() {
 		s.handleResponse(request.ID, status, map[string]string{"Vaselka-Reason": cmp.Or(reason, "not-ready"), "Retry-After": s.retryAfter})

@@ -81,6 +81,10 @@ func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, req
 		s.activate(now, slot)
 		s.failover.firstEdgeIndex = slot.edgeIndex
 	}
+	isSuspended := response.status == statusUnavailable && response.reason == "suspended"
+	if isSuspended && (slot.id != s.failover.active || s.failover.suspensionCheckTime == 0) {
+		s.failover.suspensionCheckTime = now + s.addJitter(suspensionCheckInterval)
+	}
 	if response.status == statusUnavailable && slot.id == s.failover.active {
 		s.recordEdgeAnswer(now, now, requestTime)
 		retryDelay := response.getRetryDelay()
@@ -89,10 +93,13 @@ func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, req
 			retryDelay = max(retryDelay, min(time.Duration(s.failover.overloadCount)*time.Second, maxOverloadDelay))
 		}
 		s.pauseRequests(now + retryDelay)
-		if response.reason == "busy" && !s.failover.hasPaused {
+		switch {
+		case isSuspended:
+			s.failover.progressTime = max(s.failover.progressTime, min(now+retryDelay, s.failover.suspensionCheckTime))
+		case response.reason == "busy" && !s.failover.hasPaused:
 			// The edge has asked for a pause, and a connection would cost more than that saves.
 			s.failover.hasPaused, s.failover.progressTime = true, max(s.failover.progressTime, now+retryDelay)
-		} else if !response.isUpstream() {
+		case !response.isUpstream():
 			s.handleUnavailableEdge(now, response.reason)
 		}
 		return

@@ -68,10 +68,13 @@ func recordSession(t *testing.T, seed uint64) *eventLog {
 			s.runFor(time.Duration(random.Int64N(int64(time.Second))))
 			s.injectFault(draw)
 			s.nextUpstreamDelay = drawValue(draw, "upstream delay", s.nextUpstreamDelay, 0, 40*time.Millisecond, 175*time.Millisecond)
-			if seed%4 == 3 && s.faults[primary] == faultStarved {
+			switch {
+			case seed%4 == 3 && s.faults[primary] == faultStarved:
 				s.setFault(primary, faultShed)
-			} else if seed%4 == 1 && s.faults[primary] == faultStarved {
+			case seed%4 == 1 && s.faults[primary] == faultStarved:
 				s.setFault(primary, drawValue(draw, "busy", faultBusy, faultAlwaysBusy))
+			case seed%8 == 2 && s.faults[primary] == faultCutOff:
+				s.setFault(primary, faultSuspended)
 			}
 		} else if random.IntN(10) == 0 {
 			s.clearFaults()

@@ -1,7 +1,7 @@
 // Applies the events that report failures to a session.
 
 import { markAbsent } from "./absence.js";
-import { activateConnection, closeConnection, refusalDelay, releaseConnection } from "./connection.js";
+import { activateConnection, addJitter, closeConnection, refusalDelay, releaseConnection } from "./connection.js";
 import { getSilenceDeadline, isStale, limitBackoff, nearEdgeCount, recordContact, recordEdgeFailure, restartBackoff, routerAttemptPeriod, scheduleRetry } from "./failover.js";
 import { recordEdgeAnswer } from "./measurement.js";
 import { abandonMigration, handleUnavailableEdge } from "./migration.js";
@@ -18,6 +18,12 @@ export interface Refusal {
   reason: string;
   retryAfter: string;
 }
+
+/**
+ * Separates the attempts on other edges while the active one reports a suspension. They have the same origin, but an
+ * edge that has been cut off since does not learn of the suspension's end.
+ */
+const suspensionCheckInterval = 20 * second;
 
 const statusNotFound = 404;
 /** It ends the stream that a playlist's URL names. The router has the next one's URL. */
@@ -79,13 +85,19 @@ export function handlePlaylistRefusal(session: Session, now: Duration, { connect
     activateConnection(session, now, connection);
     failover.firstEdgeIndex = connection.edgeIndex;
   }
+  const isSuspended = refusal.status === statusUnavailable && refusal.reason === "suspended";
+  if (isSuspended && (connection !== session.active || failover.suspensionCheckTime === 0)) {
+    failover.suspensionCheckTime = now + addJitter(session, suspensionCheckInterval);
+  }
   if (refusal.status === statusUnavailable && connection === session.active) {
     recordEdgeAnswer(session, now, now, requestTime);
     failover.isSourceLate = refusal.reason === "not-ready";
     const overloadDelay = refusal.reason === "overloaded" ? Math.min(++failover.overloadCount * second, maxOverloadDelay) : 0;
     const resumeTime = now + Math.max(getRetryDelay(refusal), overloadDelay);
     pauseRequests(session, connection, resumeTime);
-    if (refusal.reason === "busy" && !failover.hasPaused) {
+    if (isSuspended) {
+      failover.progressTime = Math.max(failover.progressTime, Math.min(resumeTime, failover.suspensionCheckTime));
+    } else if (refusal.reason === "busy" && !failover.hasPaused) {
       // The edge has asked for a pause, and a connection would cost more than that saves.
       failover.hasPaused = true;
       failover.progressTime = Math.max(failover.progressTime, resumeTime);

@@ -18,7 +18,7 @@ const minLeadTime = 30 * millisecond;
 
 /** Follows a 503 of the active edge. The player stays if the cause lies upstream, where the backup probably shares it. */
 export function handleUnavailableEdge(session: Session, now: Duration, active: Connection, reason: string): void {
-  if (["", "not-ready", "unconfirmed", "suspended"].includes(reason)) return;
+  if (["", "not-ready", "unconfirmed"].includes(reason)) return;
   session.retryBudget.recordFailure();
   if (reason !== "draining" && session.retryBudget.delay) return;
   recordEdgeFailure(session);

@@ -126,6 +126,8 @@ export class Failover {
   overloadCount = 0;
   /** It has been busy. A second such refusal without a part in between counts as its failure. */
   hasPaused = false;
+  /** The time until which its refusals with the reason suspended count as progress, or 0 before the first. */
+  suspensionCheckTime: Duration = 0;
   /** The last arrival of any byte on the active connection. */
   receiveTime: Duration = 0;
   /** The last arrival of a new part or of media bytes. */
