@@ -42,7 +42,7 @@ func TestRetriesSpreadAStaleChannelOverFewEdges(t *testing.T) {
 		buildEntry      func(attempt int, edge topology.Node) status.Channel
 		maxEdgeCount    int
 	}{
-		"idle edges":            {0, nil, reportStale, minTrialRank},
+		"idle edges":            {0, nil, reportStale, 6},
 		"all channels stale":    {0, &status.Channel{IsStale: true}, reportStale, 4},
 		"most channels stale":   {10, &status.Channel{IsStale: true}, reportStale, 4},
 		"half of them stale":    {2, &status.Channel{IsStale: true}, reportStale, 6},

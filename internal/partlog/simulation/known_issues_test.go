@@ -30,3 +30,41 @@ func TestKnownIssueFullDisksOfOneZoneLeaveAllCopiesInTheOther(t *testing.T) {
 	require.False(t, hasOtherZone(), "if a store stays in the other zone, make this test assert that")
 	t.Skipf("expected failure of LOSS-606: the stores are %v, all in one zone", c.state.ListStoreNames())
 }
+
+func TestKnownIssueOnsetOfACPUShortageStopsTheMostWatchedChannels(t *testing.T) {
+	t.Parallel()
+	w := startLoadedWorld(1, true)
+	topShows := w.shows[:maxHostCount]
+	w.setCPUShare(1.0 / 3)
+	share := w.measurePlayingShare(topShows, 4*time.Second)
+	require.Less(t, share, 0.95, "if the most watched channels keep playing, make this test assert that")
+	w.runUntil(w.now + 4*time.Second)
+	require.GreaterOrEqual(t, w.measurePlayingShare(topShows, 2*time.Second), 0.95)
+	t.Skipf("expected failure of HANG-601: the most watched channels played for %.0f%% of the first 4 s", 100*share)
+}
+
+func TestKnownIssuePausedWriterIsReplacedLateInACPUShortage(t *testing.T) {
+	t.Parallel()
+	w := startLoadedWorld(1, true)
+	w.setCPUShare(0.5)
+	w.runUntil(w.now + 3*time.Second)
+	s, pausedAt := w.shows[0], w.now
+	writerName := s.state.WriterName()
+	w.findHost(writerName).process.processor.stalledUntil = w.now + time.Hour
+	w.runUntilTrue(10*time.Second, "the takeover", func() bool { return s.state.WriterName() != writerName })
+	require.Greater(t, w.now-pausedAt, maxPlayingDelay, "if the takeover is timely, make this test assert that")
+	t.Skipf("expected failure of HANG-601: the takeover took %v", w.now-pausedAt)
+}
+
+// A suspended writer takes no frames.
+func TestKnownIssueZoneLossSuspendsChannelsOfSaturatedSurvivors(t *testing.T) {
+	t.Parallel()
+	w := startLoadedWorld(1, true)
+	w.setCPUShare(1.3)
+	w.runUntil(w.now + 3*time.Second)
+	require.Zero(t, w.outcomes[suspendedOutcome])
+	w.killZone()
+	w.runUntil(w.now + 6*time.Second)
+	require.Positive(t, w.outcomes[suspendedOutcome], "if no channel is suspended, make this test assert that")
+	t.Skipf("expected failure of LOSS-610: %d suspensions among %d channels", w.outcomes[suspendedOutcome], len(w.shows))
+}
