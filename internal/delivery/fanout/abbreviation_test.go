@@ -78,7 +78,29 @@ func TestRunningCuesAreRepeatedOnlyForAnEarlierRelease(t *testing.T) {
 	require.Greater(t, earlier.size, 10*24*400)
 	require.Less(t, current.size, 10*400)
 
+	lastPosition := writer.channel().window.Last().Position
 	s.writer = writer
 	s.runFor(time.Second)
 	s.requireEdgesCurrent()
+	edge := s.nodes["edge-000"]
+	for _, node := range []*simulatedNode{s.nodes[edge.parentName()], edge} {
+		require.Equal(t, len(cues), node.receivedCueCount, "%s must receive each cue once", node.tree.self.Name)
+		require.Len(t, node.channel().window.FindRecord(lastPosition).Cues, len(cues))
+	}
+}
+
+func TestPushedRecordsOmitThePackagersState(t *testing.T) {
+	const recordCount, stateSize = 10, 450
+	s := startCluster(t, 1, 0, 1, 1)
+	child := &sizeCountingLink{}
+	s.writer.tree.subscribeChild(s.now, s.writer.channel(), child, subscriptionRequest{expandsCues: true}, 0)
+	child.size = 0
+	for range recordCount {
+		record := s.log.AppendParts(1)
+		record.ResumeState = make([]byte, stateSize)
+		s.writer.tree.addRecords(s.writer.channel(), []*media.Record{record}, true)
+		require.Len(t, record.ResumeState, stateSize, "the writer's own record must keep it")
+	}
+	require.Positive(t, child.size)
+	require.Less(t, child.size, recordCount*stateSize)
 }

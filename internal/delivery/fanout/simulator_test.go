@@ -81,6 +81,7 @@ type simulatedNode struct {
 	linkIdleAt, longestQueueDelay time.Duration
 
 	receivedRecordCount  map[media.Position]int
+	receivedCueCount     int
 	receivedBarrierCount int
 	// longestStaleness is the greatest age that an edge's confirmation reached.
 	longestStaleness, confirmedAt time.Duration
@@ -234,6 +235,7 @@ func (n *simulatedNode) channel() *channel { return n.tree.channels[simulatedCha
 func (n *simulatedNode) parentName() string { return n.channel().route.parent.node.Name }
 
 func (n *simulatedNode) countRecord(record *media.Record) {
+	n.receivedCueCount += len(record.Cues)
 	if n.receivedRecordCount[record.Position]++; n.receivedRecordCount[record.Position] == 1 && int(record.Index) < len(n.simulator.commitTimes) {
 		n.longestDeliveryDelay = max(n.longestDeliveryDelay, n.simulator.now-n.simulator.commitTimes[record.Index])
 	}
