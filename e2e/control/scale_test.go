@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,7 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/node/launcher"
+	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/wire"
 )
@@ -40,8 +42,8 @@ var (
 // logWatcherCount origins, the stores and the locators, watch a channel's log state.
 const logWatcherCount = 9
 
-// takeoverSlotCount is the number of takeovers that an origin runs at once.
-const takeoverSlotCount = 16
+// swapRequestCount is the number of batches of log states that an origin has in flight.
+const swapRequestCount = 2
 
 // machineRoles are the nodes of one machine of `vaselka bench machine`.
 var machineRoles = []topology.Role{
@@ -94,7 +96,8 @@ func BenchmarkControlPlane(b *testing.B) {
 	f.measureStep("steady", func() { time.Sleep(10 * time.Second) })
 	f.measureStep("read the channels", f.readChannels)
 	f.measureStep("churn", func() { f.runWithChurn(func() { time.Sleep(*churnDuration) }) })
-	f.measureStep("zone loss", func() { f.loseZone(lostControls) })
+	revisions := f.listRevisions()
+	f.measureStep("zone loss", func() { f.loseZone(lostControls, revisions) })
 	f.measureStep("leases expire", func() { time.Sleep(15 * time.Second) })
 	f.measureStep("zone returns", func() {
 		var starts sync.WaitGroup
@@ -243,8 +246,45 @@ func (f *fleet) startChannels() {
 	f.waitForConfirmations(time.Now())
 }
 
+// writeTakeovers writes the log states of one machine's channels, from firstIndex on, once each and in batches, as an origin does.
+func (f *fleet) writeTakeovers(machineIndex, firstIndex int, revisions map[string]int64, onWritten func(index int)) {
+	states, endIndex := metadata.NewTable[paddedState](f.nodes[machineIndex*len(machineRoles)].client, "logs"), firstIndex+*machineChannelCount
+	var requests errgroup.Group
+	requests.SetLimit(swapRequestCount)
+	for startIndex := firstIndex; startIndex < endIndex; startIndex += partlog.MaxSwapCount {
+		requests.Go(func() error {
+			var swaps []*metadata.Swap[paddedState]
+			for index := startIndex; index < min(startIndex+partlog.MaxSwapCount, endIndex); index++ {
+				channel := fmt.Sprint("channel-", index)
+				swaps = append(swaps, &metadata.Swap[paddedState]{Key: channel, ExpectedRevision: revisions[channel], Value: paddedState{strings.Repeat("x", 1200)}})
+			}
+			// A conflict needs no retry: it shows that an attempt with an error was applied.
+			for pending := slices.Clone(swaps); len(pending) > 0 && f.b.Context().Err() == nil; {
+				states.CompareAndSwapAll(f.b.Context(), pending)
+				pending = slices.DeleteFunc(pending, func(swap *metadata.Swap[paddedState]) bool { return swap.Err == nil })
+			}
+			for offset := range swaps {
+				onWritten(startIndex + offset)
+			}
+			return f.b.Context().Err()
+		})
+	}
+	assert.NoError(f.b, requests.Wait())
+}
+
+// listRevisions returns the revision of each log state, which an origin has from its watch.
+func (f *fleet) listRevisions() map[string]int64 {
+	entries, err := metadata.NewTable[struct{}](f.nodes[0].client, "logs").List(f.b.Context())
+	require.NoError(f.b, err)
+	revisions := map[string]int64{}
+	for _, entry := range entries {
+		revisions[entry.Key] = entry.Revision
+	}
+	return revisions
+}
+
 // loseZone returns when the takeovers have been written, and the other nodes follow etcd again.
-func (f *fleet) loseZone(controls []*launcher.Node) {
+func (f *fleet) loseZone(controls []*launcher.Node, revisions map[string]int64) {
 	var kills, takeovers sync.WaitGroup
 	lostAt, lost := time.Now(), slices.DeleteFunc(slices.Clone(f.nodes), func(node *lightNode) bool { return !node.isInLostZone() })
 	for _, control := range controls {
@@ -256,16 +296,10 @@ func (f *fleet) loseZone(controls []*launcher.Node) {
 		kills.Go(func() { node.client.Close(); node.stop() })
 	}
 	for machineIndex := range *fleetMachineCount {
-		slots := make(chan struct{}, takeoverSlotCount)
-		for offset := 0; offset < *machineChannelCount && f.nodes[machineIndex*len(machineRoles)].isInLostZone(); offset++ {
-			index := machineIndex**machineChannelCount + offset
+		if f.nodes[machineIndex*len(machineRoles)].isInLostZone() {
+			firstIndex := machineIndex * *machineChannelCount
 			takeovers.Go(func() {
-				slots <- struct{}{}
-				defer func() { <-slots }()
-				for range 2 {
-					f.writeState(machineIndex-1, fmt.Sprint("channel-", index))
-				}
-				durations[index] = time.Since(lostAt)
+				f.writeTakeovers(machineIndex-1, firstIndex, revisions, func(index int) { durations[index] = time.Since(lostAt) })
 			})
 		}
 	}
