@@ -104,6 +104,8 @@ machines that counted causes had only 3 silent writers, so the model's stalls ar
 ## What remains
 
 - The first long stall of a host without a history [is a pause](bugs/hang-16-takeovers-at-the-onset-of-an-overload.md).
+- So is a stall far beyond the prediction. When one host's share rose from 5 to 45% in 8 s, 6 of 20 seeds had 1 to 5 takeovers of a silent writer among its 8 channels, and one seed moved the least watched.
+  `TestWriterThatKeepsStallingLosesOnlyItsWatchedChannelsOnce` had that workload, and now has stalls that grow by 5% each. `TestKnownIssueStallBeyondItsPredictionChangesWriters` keeps the other case.
 - An origin with one watched channel still cannot tell a late child from its own link, because a referral names no child.
 - `isOverloaded`, which infers a shared delay from round trips and disks, is still separate from the state.
 - A generation of two members replaces one that stalls for longer than it has announced. That does shorten the delay.

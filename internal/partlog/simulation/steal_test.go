@@ -194,6 +194,23 @@ func TestWriterThatKeepsStallingLosesOnlyItsWatchedChannelsOnce(t *testing.T) {
 	})
 }
 
+// Random stalls also exceed their prediction at times. See journal/steal.md.
+func TestKnownIssueStallBeyondItsPredictionChangesWriters(t *testing.T) {
+	t.Parallel()
+	const usualStall, longStall = 150 * time.Millisecond, 600 * time.Millisecond
+	w := startIdleWorld(1, maxHostCount)
+	slow := w.findWriterHost(w.shows[0]).process
+	for range 10 {
+		slow.processor.stalledUntil = w.now + usualStall
+		w.runUntil(w.now + time.Second)
+	}
+	require.Positive(t, slow.node.GetQueueDelay(), "the origin must have announced its stalls")
+	slow.processor.stalledUntil = w.now + longStall
+	takeoverCount := w.measureStability(2 * time.Second).countsByReason["encoder_writer_silent"]
+	require.Positive(t, takeoverCount, "no channel changed its writer: make this test assert that")
+	t.Skipf("expected failure of HANG-602: a stall of %v after stalls of %v caused %d takeovers", longStall, usualStall, takeoverCount)
+}
+
 func TestStallsDoNotDelayTheTakeoverOfAKilledWriter(t *testing.T) {
 	t.Parallel()
 	forEachIdleWorld(t, maxHostCount, func(t *testing.T, w *loadedWorld) {
