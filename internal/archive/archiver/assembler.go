@@ -51,7 +51,7 @@ type assembler struct {
 	pending []*pendingSegment
 	// takenCounts has the number of records of each taken segment of the window.
 	takenCounts map[segmentKey]int
-	// kept has the records that origins keep for their spools.
+	// kept has the records that two origins have in their spools.
 	kept coverage
 	// hasHistory reports that a window has brought more segments than are fetched at once, as after an absence.
 	hasHistory bool

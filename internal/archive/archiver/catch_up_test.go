@@ -42,7 +42,7 @@ func (o *testOrigin) broadcastWithoutArchivers(limit int64, duration time.Durati
 
 func TestReturningArchiversFetchNothingThatTheOriginKeeps(t *testing.T) {
 	for _, absence := range []time.Duration{6 * time.Second, 25 * time.Second} {
-		runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
+		runClusterWithPeer(t, 1<<30, func(c *testCluster, origin, _ *testOrigin) {
 			c.subscriptionDelay = 2 * time.Second
 			origin.broadcastWithoutArchivers(1<<30, absence)
 			fetchCount := c.getFetchCount()
@@ -120,6 +120,16 @@ func TestUnansweredFetchesDelayLaterSegmentsOnceAndRaiseNoAlarm(t *testing.T) {
 	})
 }
 
+// countQueuedChunks omits the files of chunks that are collected and await their upload.
+func (o *testOrigin) countQueuedChunks() (count int) {
+	o.spool.mutex.Lock()
+	defer o.spool.mutex.Unlock()
+	for _, queue := range o.spool.queues {
+		count += len(queue.entries)
+	}
+	return count
+}
+
 func TestCollectionFollowsTheOriginsSpareCPUTime(t *testing.T) {
 	for queueDelay, speed := range map[time.Duration]float64{0: 4, partlog.SaturatedDelay / 2: 1, partlog.SaturatedDelay: 0.25} {
 		runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
@@ -129,7 +139,7 @@ func TestCollectionFollowsTheOriginsSpareCPUTime(t *testing.T) {
 			duration := time.Duration(chunkCount * minPacedSize * float64(time.Second) / minBytesPerSecond / speed)
 			c.startNodes(c.nodes...)
 			c.broadcastFor(duration / 2)
-			require.InEpsilon(t, chunkCount/2, origin.countChunks(), 0.2)
+			require.InEpsilon(t, chunkCount/2, origin.countQueuedChunks(), 0.2)
 			c.broadcastFor(duration/2 + 10*time.Second)
 			require.Zero(t, origin.countChunks())
 			c.endBroadcast()

@@ -47,6 +47,9 @@ type spoolMessage struct {
 	key          string
 	// fetchDelay is the time from a chunk's arrival to the next typeFetch.
 	fetchDelay time.Duration
+	// reportsUpload, in typeRemove, asks the origin to retain the file until a report names it in uploadedKeys.
+	reportsUpload bool
+	uploadedKeys  []string
 }
 
 func (m *spoolMessage) visitFields(f *codec.Fields) {
@@ -61,6 +64,8 @@ func (m *spoolMessage) visitFields(f *codec.Fields) {
 	f.TextList(6, &m.channelNames)
 	f.Bool(7, &m.isDraining)
 	codec.Int(f, 8, &m.fetchDelay)
+	f.Bool(9, &m.reportsUpload)
+	f.TextList(10, &m.uploadedKeys)
 }
 
 func sendRequest(conn *wire.Conn, messageType wire.MessageType, request spoolMessage, file ...[]byte) (answer spoolMessage, payload []byte, err error) {
@@ -127,9 +132,11 @@ func (a *Archiver) followOrigin(ctx context.Context, origin topology.Node) error
 	defer context.AfterFunc(ctx, conn.Close)()
 	var answer spoolMessage
 	var nextFetchAt time.Time
+	collected := collectedEntries{}
 	for {
 		nextReportAt := time.Now().Add(reportInterval)
 		report := a.buildReport(slices.Concat((*a.namesByParent.Load())[origin.Name], answer.channelNames))
+		report.uploadedKeys = collected.takeUploadedKeys()
 		var err error
 		if answer, _, err = sendRequest(conn, typeReport, report); err != nil {
 			return err
@@ -150,7 +157,7 @@ func (a *Archiver) followOrigin(ctx context.Context, origin topology.Node) error
 				break
 			}
 			var isCollected bool
-			if isCollected, nextFetchAt, err = a.collectChunk(ctx, conn, channelIDs[0]); err != nil {
+			if isCollected, nextFetchAt, err = a.collectChunk(ctx, conn, channelIDs[0], collected); err != nil {
 				return err
 			} else if !isCollected {
 				channelIDs = channelIDs[1:]
@@ -177,8 +184,21 @@ func (a *Archiver) selectCollectedChannels(answer spoolMessage, region string) [
 	return append(own, others...)
 }
 
+// collectedEntries maps the key of a chunk at an origin to its entry in this node's spool.
+type collectedEntries map[string]*spoolEntry
+
+func (c collectedEntries) takeUploadedKeys() (keys []string) {
+	for key, entry := range c {
+		if entry.isDequeued.Load() {
+			keys = append(keys, key)
+			delete(c, key)
+		}
+	}
+	return keys
+}
+
 // collectChunk moves a channel's oldest chunk from an origin's spool to this node's.
-func (a *Archiver) collectChunk(ctx context.Context, conn *wire.Conn, channelID uint64) (isCollected bool, nextFetchAt time.Time, err error) {
+func (a *Archiver) collectChunk(ctx context.Context, conn *wire.Conn, channelID uint64, entries collectedEntries) (isCollected bool, nextFetchAt time.Time, err error) {
 	answer, file, err := sendRequest(conn, typeFetch, spoolMessage{channelID: channelID})
 	if nextFetchAt = time.Now().Add(answer.fetchDelay); err != nil || answer.key == "" {
 		return false, nextFetchAt, err
@@ -189,9 +209,9 @@ func (a *Archiver) collectChunk(ctx context.Context, conn *wire.Conn, channelID 
 		a.warn("an origin keeps a chunk that was not spooled", "channel", collected.Channel.Name, "error", err)
 		return false, nextFetchAt, nil
 	} else {
-		entry.isCollected = true
+		entry.isCollected, entries[answer.key] = true, entry
 		a.enqueueChunk(entry)
 	}
-	_, _, err = sendRequest(conn, typeRemove, spoolMessage{key: answer.key})
+	_, _, err = sendRequest(conn, typeRemove, spoolMessage{key: answer.key, reportsUpload: entries[answer.key] != nil})
 	return true, nextFetchAt, err
 }

@@ -15,11 +15,11 @@ const (
 	// spoolDelay is the age at which an unreported segment moves from memory to the spool. An archiver needs up to five seconds for
 	// a chunk, its upload and the report.
 	spoolDelay = 7 * reportInterval
+	// unattendedSpoolDelay applies to a channel that no archiver reports. Its chunks then have two copies before the window drops their
+	// payloads, so an archiver that returns fetches none from a store.
+	unattendedSpoolDelay = 3 * reportInterval
 	// historySpoolDelay lets archivers report to a new writer, whose history is older than spoolDelay at once.
 	historySpoolDelay = 3 * reportInterval
-	// minKeptAge is the age from which archivers leave an unreported segment to the spool. The window drops its payloads a second later,
-	// and each fetch would then cost the origin a read from a store.
-	minKeptAge = 4 * time.Second
 	// maxHeldSegmentCount bounds the memory of a channel while the spool's disk hangs. It exceeds a writer's history.
 	maxHeldSegmentCount = 2 * maxPendingCount
 )
@@ -68,10 +68,9 @@ type writtenChannel struct {
 	// segments is sorted by sequence number. covered has the records that need no further copy.
 	segments []*heldSegment
 	covered  coverage
-	// spooled has the records whose media has gone to the spool, most recently at spooledAt. isDropping reports that the last write failed.
-	spooled    coverage
-	spooledAt  time.Time
-	isDropping bool
+	// reported is the part of covered that archivers have. isUnattended reports that it has not grown since segments were last spooled.
+	reported     coverage
+	isUnattended bool
 }
 
 // addRecord returns the number of uncovered segments that have exceeded maxHeldSegmentCount.
@@ -103,26 +102,9 @@ func (c *writtenChannel) addRecord(record *media.Record, now time.Time) (dropped
 
 func (c *writtenChannel) addReport(report coverage) {
 	for _, reported := range report {
-		c.covered = c.covered.withRange(reported)
+		c.isUnattended = c.isUnattended && c.reported.containsRange(reported)
+		c.covered, c.reported = c.covered.withRange(reported), c.reported.withRange(reported)
 	}
-}
-
-// listKeptRecords returns the records of the window that archivers need not fetch, because they will collect them from the spool.
-func (c *writtenChannel) listKeptRecords(now time.Time) (kept coverage) {
-	if c.tail != nil || c.isDropping {
-		return nil
-	}
-	if now.Sub(c.spooledAt) < partlog.RecordRetention {
-		kept = c.spooled
-	}
-	for _, segment := range c.segments {
-		records := segment.listLeadingRecords()
-		if now.Sub(segment.extendedAt) >= minKeptAge && segment.isClosed && len(records) == len(segment.records) &&
-			!c.covered.containsRange(describeRecords(records)) && len(c.listIncompleteRecords(records)) == 0 {
-			kept = kept.withRange(describeRecords(records))
-		}
-	}
-	return kept
 }
 
 // listIncompleteRecords returns those of a segment's leading records that lack a recorded rung.
@@ -133,13 +115,6 @@ func (c *writtenChannel) listIncompleteRecords(records []*media.Record) (incompl
 		}
 	}
 	return incomplete
-}
-
-// finishStoring follows the write of the result of takeDueSegments.
-func (c *writtenChannel) finishStoring(hasMedia bool) {
-	if c.isStoring, c.isDropping = false, !hasMedia; c.isDropping {
-		c.spooled = nil
-	}
 }
 
 // linkSegments gives each segment what its neighbours show, before those are released.
@@ -179,6 +154,10 @@ func (c *writtenChannel) takeDueSegments(now time.Time, isUrgent bool) (taken []
 	}
 	// open is the chunk that the taken segments end with. Later ones complete it, so that it is the same object as an archiver's.
 	var open chunk
+	delay := spoolDelay
+	if c.isUnattended {
+		delay = unattendedSpoolDelay
+	}
 	for _, segment := range c.segments {
 		newerTicks -= sumDurations(segment.records)
 		records, heldDuration := segment.listLeadingRecords(), now.Sub(segment.extendedAt)
@@ -191,14 +170,12 @@ func (c *writtenChannel) takeDueSegments(now time.Time, isUrgent bool) (taken []
 			SourceSegment: archive.SourceSegment{Records: slices.Clone(records), PreviousSequence: segment.previousSequence},
 		}
 		continuesChunk := len(open.Segments) > 0 && open.isContinuedBy(result)
-		isOld := heldDuration >= spoolDelay || c.tail == nil && heldDuration >= historySpoolDelay && media.TicksToDuration(newerTicks) >= spoolDelay
+		isOld := heldDuration >= delay || c.tail == nil && heldDuration >= historySpoolDelay && media.TicksToDuration(newerTicks) >= spoolDelay
 		if !isOld && (!isUrgent || !c.isWithdrawn) && (!continuesChunk || !segment.isClosed) {
 			continue
 		}
 		incomplete := c.listIncompleteRecords(records)
-		if result.IsMediaLost = len(incomplete) > 0; !result.IsMediaLost {
-			c.spooled, c.spooledAt = c.spooled.withRange(describeRecords(records)), now
-		} else if !c.isWithdrawn && heldDuration < partlog.RecoveryPeriod {
+		if result.IsMediaLost = len(incomplete) > 0; result.IsMediaLost && !c.isWithdrawn && heldDuration < partlog.RecoveryPeriod {
 			awaited = append(awaited, incomplete...)
 			continue
 		}
@@ -207,6 +184,7 @@ func (c *writtenChannel) takeDueSegments(now time.Time, isUrgent bool) (taken []
 			open = chunk{}
 		}
 	}
+	c.isUnattended = c.isUnattended || len(taken) > 0
 	return taken, awaited
 }
 

@@ -29,9 +29,10 @@ func selectCatchUpSpeed(queueDelay time.Duration) float64 {
 }
 
 // paceFetch accounts for a collected chunk of size bytes, and returns the time that its archiver must wait before the next. All archivers
-// share the rate. A draining origin has no live channels to protect, and little time. See journal/archive-catch-up.md.
+// share the rate. A draining origin has no live channels to protect, and little time. Chunks that depend on one disk or zone
+// must not wait either. See journal/archive-catch-up.md.
 func (s *OriginSpool) paceFetch(size int) (delay time.Duration) {
-	if s.IsDraining() {
+	if s.IsDraining() || s.lacksRedundancy() {
 		return 0
 	}
 	speed, now := selectCatchUpSpeed(time.Duration(s.queueDelay.Load())), time.Now()

@@ -10,12 +10,13 @@ import (
 
 	"vaselka/internal/archive"
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
 	"vaselka/internal/transport/wait"
 	"vaselka/internal/transport/wire"
 )
 
-// peerServiceName is the service that origins call while archivers are away. Its messages are those of serviceName.
+// peerServiceName is the service that origins call. Its messages are those of serviceName.
 const peerServiceName = "origin-spool-peer"
 
 const (
@@ -25,8 +26,12 @@ const (
 	typeCopy
 )
 
-// maxPeerCount is the number of origins that one origin calls.
-const maxPeerCount = 3
+const (
+	// maxPeerCount is the number of origins that one origin calls.
+	maxPeerCount = 3
+	// maxCopyDelay is how long after its write a chunk is still in the log, from which a successor would spool it again.
+	maxCopyDelay = media.Retention - spoolDelay
+)
 
 // listPeers returns origins on other machines: first those of the region's other zones, and then the region's others.
 func (s *OriginSpool) listPeers() []topology.Node {
@@ -86,17 +91,18 @@ func (s *OriginSpool) writeMarker(ctx context.Context) {
 	}
 }
 
-// findUncopiedChunk returns the oldest chunk that is only on this disk, or nil. While an archiver is connected, none needs a copy.
+// findUncopiedChunk returns the oldest chunk that is only on this disk, or nil.
 func (s *OriginSpool) findUncopiedChunk() *spoolEntry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.uncopied) == 0 || s.isArchiverConnected() {
+	if len(s.uncopied) == 0 {
 		return nil
 	}
 	return s.uncopied[0]
 }
 
-// copyChunks gives each chunk of uncopied to one other origin, so that it outlasts the loss of this disk.
+// copyChunks gives each chunk of uncopied to one other origin, so that it outlasts the loss of this disk. A connected archiver is no
+// substitute: it may collect the chunk minutes later.
 func (s *OriginSpool) copyChunks(ctx context.Context) {
 	for failureCount := 0; wait.Sleep(ctx, pollInterval); {
 		if s.findUncopiedChunk() == nil {
@@ -104,7 +110,10 @@ func (s *OriginSpool) copyChunks(ctx context.Context) {
 		}
 		peers, err := s.listPeers(), errors.New("no origin runs on another machine")
 		if len(peers) > 0 {
-			err = s.copyToPeer(ctx, peers[failureCount%len(peers)])
+			peer := peers[failureCount%len(peers)]
+			if err = s.copyToPeer(ctx, peer); err == nil && !s.isIndependentPeer(peer) {
+				failureCount = 0 // The next chunks go to another zone again.
+			}
 		}
 		if err == nil {
 			s.copyFailureCount.Store(0)
@@ -114,12 +123,29 @@ func (s *OriginSpool) copyChunks(ctx context.Context) {
 	}
 }
 
+// isIndependentPeer reports whether a copy at peer survives each loss of a machine or zone that the origins survive.
+func (s *OriginSpool) isIndependentPeer(peer topology.Node) bool {
+	isInOtherZone := func(node topology.Node) bool { return node.Region != s.Self.Region || node.Zone != s.Self.Zone }
+	return isInOtherZone(peer) || !slices.ContainsFunc(s.ListOrigins(), isInOtherZone)
+}
+
+// lacksRedundancy reports whether a chunk has waited maxCopyDelay for a copy that the peers refuse, or take too slowly.
+func (s *OriginSpool) lacksRedundancy() bool {
+	s.mutex.Lock()
+	isOverdue := len(s.nonRedundant) > 0 && time.Since(s.nonRedundant[0].createdAt) >= maxCopyDelay
+	s.mutex.Unlock()
+	return isOverdue && len(s.listPeers()) > 0
+}
+
 func (s *OriginSpool) copyToPeer(ctx context.Context, peer topology.Node) error {
 	conn, closeConn := s.connectToPeer(ctx, peer)
 	defer closeConn()
+	isIndependent := s.isIndependentPeer(peer)
 	for entry := s.findUncopiedChunk(); entry != nil; entry = s.findUncopiedChunk() {
 		// A damaged file is rejected when an archiver asks for it.
-		if file := make([]byte, entry.size); s.spool.readStart(ctx, entry.key, file) == nil && isIntact(file) {
+		file := make([]byte, entry.size)
+		isReadable := s.spool.readStart(ctx, entry.key, file) == nil && isIntact(file)
+		if isReadable {
 			if answer, _, err := sendRequest(conn, typeCopy, spoolMessage{}, file); err != nil {
 				return err
 			} else if answer.key == "" {
@@ -127,7 +153,9 @@ func (s *OriginSpool) copyToPeer(ctx context.Context, peer topology.Node) error 
 			}
 		}
 		s.mutex.Lock()
-		s.removeUncopied(entry)
+		if s.uncopied = removeEntry(s.uncopied, entry); isIndependent {
+			s.nonRedundant, entry.isRedundant = removeEntry(s.nonRedundant, entry), isReadable
+		}
 		s.mutex.Unlock()
 	}
 	return nil
@@ -138,11 +166,11 @@ func isIntact(file []byte) bool {
 	return err == nil
 }
 
-// removeUncopied requires the mutex.
-func (s *OriginSpool) removeUncopied(entry *spoolEntry) {
-	if index := slices.Index(s.uncopied, entry); index >= 0 {
-		s.uncopied = slices.Delete(s.uncopied, index, index+1)
+func removeEntry(entries []*spoolEntry, entry *spoolEntry) []*spoolEntry {
+	if index := slices.Index(entries, entry); index >= 0 {
+		return slices.Delete(entries, index, index+1)
 	}
+	return entries
 }
 
 func (s *OriginSpool) servePeer(conn *wire.Conn) {

@@ -44,8 +44,8 @@ func readSegment(tail *replication.StoredTail, segment *takenSegment) bool {
 	return true
 }
 
-// storeSegments spools the result of writtenChannel.takeDueSegments. tail is that of the writtenChannel. hasMedia reports that no chunk was dropped.
-func (s *OriginSpool) storeSegments(ctx context.Context, channel archive.Channel, segments []takenSegment, tail *replication.StoredTail) (hasMedia bool) {
+// storeSegments spools the result of writtenChannel.takeDueSegments. tail is that of the writtenChannel.
+func (s *OriginSpool) storeSegments(ctx context.Context, channel archive.Channel, segments []takenSegment, tail *replication.StoredTail) {
 	size := 0
 	for _, segment := range segments {
 		for _, record := range segment.Records {
@@ -61,11 +61,9 @@ func (s *OriginSpool) storeSegments(ctx context.Context, channel archive.Channel
 		}
 		segments = slices.DeleteFunc(segments, func(segment takenSegment) bool { return segment.Records == nil })
 	}
-	hasMedia = true
 	for _, built := range buildChunks(channel, segments) {
-		hasMedia = s.storeChunk(ctx, built) && hasMedia
+		s.storeChunk(ctx, built)
 	}
-	return hasMedia
 }
 
 // screenUnprovenChunk reports whether a chunk of records that may never have been committed can be uploaded. Otherwise it has

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vaselka/internal/media/codec"
+	"vaselka/internal/partlog"
 	"vaselka/internal/transport/wire"
 )
 
@@ -22,6 +23,21 @@ type chunkQueue struct {
 }
 
 func (q *chunkQueue) isStalled() bool { return time.Since(q.progressAt) >= collectorTimeout }
+
+// listKeptRecords returns the records of the window that archivers need not fetch, because two origins have synced them.
+func (q *chunkQueue) listKeptRecords(now time.Time) (kept coverage) {
+	for _, entry := range q.entries {
+		if !entry.isRedundant || now.Sub(entry.createdAt) >= partlog.RecordRetention {
+			continue
+		}
+		for _, segment := range entry.segments {
+			if !segment.IsUnproven {
+				kept = kept.withSegment(segment)
+			}
+		}
+	}
+	return kept
+}
 
 func (s *OriginSpool) enqueueChunk(entry *spoolEntry) {
 	s.mutex.Lock()
@@ -41,6 +57,14 @@ func (s *OriginSpool) RegisterServices(server *wire.Server) {
 		ctx := context.Background()
 		s.writeMarker(ctx)
 		var fetched *spoolEntry
+		// retained has the chunks that the archiver has collected and not uploaded, by key. They can wait there behind a gap for a whole
+		// catch-up, and no other archiver has them, so they are offered again if the connection ends.
+		retained := map[string]*spoolEntry{}
+		defer func() {
+			for _, entry := range retained {
+				s.enqueueChunk(entry)
+			}
+		}()
 		_ = conn.ReceiveAll(func(received wire.Message) (err error) { // The archiver connects again.
 			var request, answer spoolMessage
 			var file []byte
@@ -49,19 +73,48 @@ func (s *OriginSpool) RegisterServices(server *wire.Server) {
 			}
 			switch received.Type {
 			case typeReport:
+				s.releaseRetainedChunks(ctx, retained, request.uploadedKeys)
 				answer = s.applyReport(conn, request.channels)
 			case typeFetch:
 				if fetched, file = s.readOldestChunk(ctx, conn, request.channelID); fetched != nil {
 					answer.key, answer.fetchDelay = fetched.key, s.paceFetch(len(file))
 				}
 			case typeRemove:
-				if fetched != nil && fetched.key == request.key && s.dequeueChunk(conn, fetched) {
+				if fetched == nil || fetched.key != request.key || !s.dequeueChunk(conn, fetched) {
+					break
+				}
+				if request.reportsUpload && s.canRetainChunks() {
+					retained[fetched.key] = fetched
+				} else {
 					s.spool.removeChunk(ctx, fetched)
 				}
 			}
 			return conn.Send(received.Type, codec.Marshal(nil, answer.visitFields), file)
 		})
 	})
+}
+
+// canRetainChunks leaves half of the spool to the records that no archiver has.
+func (s *OriginSpool) canRetainChunks() bool {
+	return !s.IsDraining() && s.spool.mediaSize.Load() <= s.spool.getLimit()/2
+}
+
+func (s *OriginSpool) releaseRetainedChunks(ctx context.Context, retained map[string]*spoolEntry, uploadedKeys []string) {
+	release := func(key string) {
+		if entry := retained[key]; entry != nil {
+			delete(retained, key)
+			s.spool.removeChunk(ctx, entry)
+		}
+	}
+	for _, key := range uploadedKeys {
+		release(key)
+	}
+	for key := range retained {
+		if s.canRetainChunks() {
+			break
+		}
+		release(key)
+	}
 }
 
 func (s *OriginSpool) applyReport(conn *wire.Conn, reports []channelCoverage) (answer spoolMessage) {
@@ -84,8 +137,8 @@ func (s *OriginSpool) applyReport(conn *wire.Conn, reports []channelCoverage) (a
 	}
 	for name, channels := range s.channels {
 		answer.channelNames = append(answer.channelNames, name)
-		for _, written := range channels {
-			if kept := written.listKeptRecords(s.reportedAt); len(kept) > 0 {
+		if queue := s.queues[channels[len(channels)-1].channel.ID]; queue != nil {
+			if kept := queue.listKeptRecords(s.reportedAt); len(kept) > 0 {
 				answer.channels = append(answer.channels, channelCoverage{name, kept})
 			}
 		}
@@ -121,7 +174,7 @@ func (s *OriginSpool) dequeueChunk(conn *wire.Conn, entry *spoolEntry) (wasQueue
 	if queue == nil || !slices.Contains(queue.entries, entry) {
 		return false
 	}
-	s.removeUncopied(entry)
+	s.uncopied, s.nonRedundant = removeEntry(s.uncopied, entry), removeEntry(s.nonRedundant, entry)
 	queue.collector, queue.progressAt = conn, time.Now()
 	if queue.entries = slices.DeleteFunc(queue.entries, func(other *spoolEntry) bool { return other == entry }); len(queue.entries) == 0 {
 		delete(s.queues, entry.id.ChannelID)

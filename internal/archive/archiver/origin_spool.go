@@ -82,6 +82,8 @@ type OriginSpool struct {
 	nextFetchAt time.Time
 	// uncopied has the entries of queues that no other origin is known to have: those that this process has built, or all in a drain.
 	uncopied []*spoolEntry
+	// nonRedundant has the entries of queues that this process has built and that lack isRedundant, the oldest first.
+	nonRedundant []*spoolEntry
 }
 
 // NewOriginSpool loads the chunks of an earlier process.
@@ -217,9 +219,6 @@ func (s *OriginSpool) Close(ctx context.Context) {
 	if s.Flush(ctx); !s.IsDraining() {
 		s.markAllUncopied()
 	}
-	s.mutex.Lock()
-	s.reportedAt = time.Time{} // No archiver can collect any more.
-	s.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalCopyTimeout)
 	defer cancel()
 	for _, peer := range s.listPeers() {
@@ -262,10 +261,10 @@ func (s *OriginSpool) spoolDueSegments(ctx context.Context, tasks *sync.WaitGrou
 		}
 		if len(taken) > 0 {
 			tasks.Go(func() {
-				hasMedia := s.storeSegments(context.WithoutCancel(ctx), channel, taken, written.tail)
+				s.storeSegments(context.WithoutCancel(ctx), channel, taken, written.tail)
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
-				written.finishStoring(hasMedia)
+				written.isStoring = false
 			})
 		}
 	}
@@ -293,7 +292,7 @@ func (s *OriginSpool) takeDueSegments(written *writtenChannel, isUrgent bool) (c
 	return written.channel, taken, awaited
 }
 
-func (s *OriginSpool) storeChunk(ctx context.Context, built *chunk) (hasMedia bool) {
+func (s *OriginSpool) storeChunk(ctx context.Context, built *chunk) {
 	entry, err := s.spool.writeChunkOrHeaders(ctx, built)
 	if err != nil {
 		s.warn("segments that no archiver has reported were not spooled", "channel", built.Channel.Name, "error", err)
@@ -301,11 +300,10 @@ func (s *OriginSpool) storeChunk(ctx context.Context, built *chunk) (hasMedia bo
 	}
 	if entry != nil {
 		s.mutex.Lock()
-		s.uncopied = append(s.uncopied, entry)
+		s.uncopied, s.nonRedundant = append(s.uncopied, entry), append(s.nonRedundant, entry)
 		s.mutex.Unlock()
 		s.enqueueChunk(entry)
 	}
-	return err == nil
 }
 
 // acquireWriteSlot blocks until size bytes may be written.

@@ -26,6 +26,7 @@ import (
 type testOrigin struct {
 	*testCluster
 	name  string
+	zone  string
 	files archivetest.MemoryStore
 	spool *OriginSpool
 	stop  context.CancelFunc
@@ -57,7 +58,7 @@ func runClusterWithOrigins(t *testing.T, names []string, test func(c *testCluste
 		c.listOrigins = func() (nodes []topology.Node) {
 			for _, origin := range origins {
 				if address := origin.address.Load(); address != nil {
-					nodes = append(nodes, topology.Node{Name: origin.name, PeerAddress: *address})
+					nodes = append(nodes, topology.Node{Name: origin.name, Zone: origin.zone, PeerAddress: *address})
 				}
 			}
 			return nodes
@@ -77,7 +78,7 @@ func (o *testOrigin) startProcess(files objectstore.Store, limit int64) {
 	spool := NewOriginSpool(ctx, OriginSpoolConfig{
 		Files: files, MeasureLimit: func(int64) int64 { return limit }, MeasureFreeSize: func() int64 { return 0 }, Sink: discardingSink{},
 		RequestPayload: func(string, *media.Header) {}, FindChannel: func(string) archive.Channel { return o.getChannel() },
-		Self: topology.Node{Name: o.name}, ListOrigins: o.listOrigins, Dialer: o.dialer,
+		Self: topology.Node{Name: o.name, Zone: o.zone}, ListOrigins: o.listOrigins, Dialer: o.dialer,
 		IsDraining: o.isDraining.Load, Logger: slog.New(slog.DiscardHandler),
 	})
 	server, listener := wire.NewServer(o.dialer.TLSConfig, spool.Logger), memnet.Listen(o.t)

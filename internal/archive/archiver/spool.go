@@ -86,6 +86,10 @@ type spoolEntry struct {
 	createdAt time.Time
 	// isCollected reports that the chunk is from an origin's spool, so that the other archiver lacks it.
 	isCollected bool
+	// isDequeued reports that the chunk has left its uploader's queue.
+	isDequeued atomic.Bool
+	// isRedundant reports that a second origin has synced a copy, in another zone if there is one. OriginSpool.mutex guards it.
+	isRedundant bool
 }
 
 func newSpoolEntry(key string, headerSize, size int, described *chunk) *spoolEntry {

@@ -315,6 +315,7 @@ func (u *uploader) removeChunk(ctx context.Context, entry *spoolEntry) {
 }
 
 func (u *uploader) dequeueChunk(entry *spoolEntry) {
+	entry.isDequeued.Store(true)
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.queue = slices.DeleteFunc(u.queue, func(other *spoolEntry) bool { return other == entry })
