@@ -24,7 +24,7 @@ The oldest segments, which were fetched first, expired at the origin before thei
 | **Each archiver spreads its subscriptions at an origin over 5 s** | Built. The load is a fixed share of the origin's live work at any size, without coordination. It takes 15 s at a busy origin. A change of the writer is exempt. |
 | Archivers never fetch from the window | On paper. What only the other archiver has would lose its second copy, and an origin with a full spool keeps nothing. |
 | A busy origin also withholds what one archiver has reported | Rejected. A zone's loss makes origins busy, and can take that archiver's disk. |
-| **The origin names what it keeps, and archivers do not fetch that** | Built. One archiver collects it once. It is not reported as stored, so a successor spools it again if the origin is lost. |
+| **The origin names what it keeps, and archivers do not fetch that** | Built. One archiver collects it once. It is not reported as stored, so a successor spools it again if the origin is lost. The first version [lost media](#what-may-be-skipped). |
 | Collection at a fixed number of bytes a second | On paper. No rate suits both 10 channels and 600. |
 | **Collection at 4, 1 or 0.25 times the live rate, by the origin's queue delay** | Built. It never stops, so every recording catches up. The origin returns a delay, and so blocks no report. |
 | A buffer of the right size for the headers | 80 µs became 64 µs for a window of small headers. Not kept. |
@@ -61,13 +61,42 @@ A recording has caught up when the origins' spools are empty and no archiver is 
 
 The newer build also has other changes of the log and the tree, which were not separated.
 
+## What may be skipped
+
+The first version named as kept what the origin was about to spool, and relied on a successor to spool it again. A full spool broke the first assumption, and a catch-up that outlasted the
+window the second: [both lost media](bugs/loss-610-catch-up-loses-recorded-media.md). A pace turns every short dependence on one disk into a long one, so each of them had to go.
+
+| Option | Finding |
+|---|---|
+| Reserve the spool's room before naming a segment, or withdraw a name | On paper. A write can still fail, and the window can have dropped the segment by then. |
+| No skipping | Not run again. Paced subscriptions alone had 66 suspensions above. |
+| Copy a chunk once it has waited a few seconds | On paper. It needs another timer, and delays the moment from which archivers may skip. |
+| Copy every chunk, and name only those that have their copy | Built. No loss, but archivers fetch the last 7 s, partly from stores, and channels were suspended again. |
+| **Also spool after 3 s while no archiver reports a channel** | Built. A chunk has both copies at about the age at which it used to be named. |
+
+The method is that of the table above, with the builds side by side. Every listed segment was recorded, and none was dropped or marked, in all runs.
+
+| Case | Build | Suspensions | Parts committed, % | Archiver's peak MiB | Caught up after, s |
+|---|---|---|---|---|---|
+| 450 channels, killed | 134ac57b, which loses media | 0, 0, 44 | 100.0, 100.0, 99.9 | 425 to 459 | 43, 36, 44 |
+| | Now, with `unattendedSpoolDelay` at 7 s | 0, 38, 53 | 100.0, 99.7, 99.6 | 437 to 478 | 27, 31, 32 |
+| | Now | 0, 0, 0 | 99.9 or more | 427 to 484 | 29, 27, 34 |
+| 200 channels, paused | Now | 0, 0, 0 | 100.0 | 245 to 248 | 23, 30, 30 |
+| 30 channels of 10 Mbit/s, killed | Now | 0, 0, 4 | 100.0, 99.9, 99.6 | 304 to 397 | 28, 31, 47 |
+
+The cause of the last row's 4 suspensions is not established. Its origins had 0.63 cores in all in that run.
+
 ## Cost
 
 At a busy origin, catching up takes about as long as the absence, and four times that at a saturated one. With 30 large channels it took 13 s before. Meanwhile a running show's replay does not grow, and
 both archivers spool its live chunks. If those fill half of a spool, the gap is marked until its chunks arrive.
 
+An origin whose archivers only lag now copies its chunks too, and an archiver collects both copies. If no peer takes them, as when every peer's spool is half full, the collection has no pace and
+can suspend channels.
+
 ## What remains
 
+- A second fault can still lose a chunk: an origin does not copy one again after its peer's loss, nor those of an earlier process. A spool that is half full retains no collected chunk.
 - Spooling and its copy to a second origin have no pace, since nothing else has those records. They take about a sixth of an origin's CPU time while archivers are away.
 - An archiver that returns during an outage of the store still fetches the windows that only the other has spooled. Only its subscriptions' pace bounds that.
 - A slow disk was tested only in virtual time. An origin now runs up to 16 small writes at once, and still two large ones.

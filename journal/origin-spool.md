@@ -16,7 +16,8 @@ after a power loss. The live window must not grow, and no commit may wait.
 | The writer polls its window, and runs an archiver's recorder into a spool | Built first (e70ce452). It lost what left the window early: [LOSS-603](bugs/loss-603-unmarked-holes-in-recordings.md). |
 | **The origin holds each committed record until it is reported, or in a spool from which an archiver collects it** | Built. It sits between the log and the fan-out tree, shares the payloads with the window, and reuses the spool's format. |
 
-While no archiver is connected, the origin copies each file to one other origin, in another zone if there is one. Archivers that only lag get no such copy, which would add to an overload.
+The origin copies each file to one other origin, in another zone if there is one. At first it did that only while no archiver was connected, to spare an overloaded cluster. That
+[lost media](bugs/loss-610-catch-up-loses-recorded-media.md) once the collection had a pace.
 
 ## Decisions
 
@@ -25,7 +26,7 @@ the ranges of record indexes that it has spooled or uploaded. The report is stat
 spools full, the origin keeps the rest, and the gap is filled later.
 
 **7 s.** A healthy archiver needs up to 3 s for a chunk, 1 s for its upload and 1 s for the report. The delay only chooses between memory and the disk: the record's
-age counts, and a writer's end changes nothing. A false alarm costs one write, since a recording takes each segment once.
+age counts, and a writer's end changes nothing. After a channel's first file it is 3 s, until an archiver reports [again](archive-catch-up.md#what-may-be-skipped). A false alarm costs one write and its copy, since a recording takes each segment once.
 
 **A marker file says that the cluster records.** Origins have no `--archive-url`, and after a stop of all nodes no archiver is registered. A flag would make the safe behaviour
 optional. Without the marker, a cluster that never records would write every channel a fourth time. An origin with an empty disk asks three others for their markers.
