@@ -42,7 +42,7 @@ func (o *testOrigin) broadcastWithoutArchivers(limit int64, duration time.Durati
 
 func TestReturningArchiversFetchNothingThatTheOriginKeeps(t *testing.T) {
 	for _, absence := range []time.Duration{6 * time.Second, 25 * time.Second} {
-		runClusterWithPeer(t, 1<<30, func(c *testCluster, origin, _ *testOrigin) {
+		runClusterWithPeer(t, func(c *testCluster, origin, _ *testOrigin) {
 			c.subscriptionDelay = 2 * time.Second
 			origin.broadcastWithoutArchivers(1<<30, absence)
 			fetchCount := c.getFetchCount()

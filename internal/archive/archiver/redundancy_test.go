@@ -11,9 +11,9 @@ import (
 )
 
 // runClusterWithPeer starts a second origin, which writes no channel.
-func runClusterWithPeer(t *testing.T, peerLimit int64, test func(c *testCluster, origin, peer *testOrigin)) {
+func runClusterWithPeer(t *testing.T, test func(c *testCluster, origin, peer *testOrigin)) {
 	runClusterWithOrigins(t, []string{originName, "peer"}, func(c *testCluster, origins []*testOrigin) {
-		origins[1].startProcess(origins[1].files, peerLimit)
+		origins[1].startProcess(origins[1].files, 1<<30)
 		test(c, origins[0], origins[1])
 	})
 }
@@ -27,7 +27,7 @@ func (c *testCluster) finishAndRequireNoMissingSegment() {
 
 func TestArchiversFetchWhatAnOriginHasNotWrittenYet(t *testing.T) {
 	for absence := time.Second; absence < 12*time.Second; absence += time.Second {
-		runClusterWithPeer(t, 1<<30, func(c *testCluster, origin, _ *testOrigin) {
+		runClusterWithPeer(t, func(c *testCluster, origin, _ *testOrigin) {
 			c.subscriptionDelay = 1200 * time.Millisecond
 			origin.broadcastWithoutArchivers(1, absence)
 			c.startNodes(c.nodes...)
@@ -38,7 +38,7 @@ func TestArchiversFetchWhatAnOriginHasNotWrittenYet(t *testing.T) {
 
 func TestLossOfAnOriginDuringAPacedCatchUpCausesNoGap(t *testing.T) {
 	for _, lossDelay := range []time.Duration{time.Second, 6 * time.Second, 12 * time.Second, 30 * time.Second} {
-		runClusterWithPeer(t, 1<<30, func(c *testCluster, origin, peer *testOrigin) {
+		runClusterWithPeer(t, func(c *testCluster, origin, peer *testOrigin) {
 			c.subscriptionDelay = 10 * time.Second
 			origin.broadcastWithoutArchivers(1<<30, 5*time.Minute)
 			origin.spool.ObserveQueueDelay(partlog.SaturatedDelay)
@@ -87,7 +87,7 @@ func TestCopiesReturnToAnotherZoneAfterItsOutage(t *testing.T) {
 }
 
 func TestLossOfTheArchiverThatHasCollectedAChunkCausesNoGap(t *testing.T) {
-	runClusterWithPeer(t, 1<<30, func(c *testCluster, origin, _ *testOrigin) {
+	runClusterWithPeer(t, func(c *testCluster, origin, _ *testOrigin) {
 		origin.broadcastWithoutArchivers(1<<30, time.Minute)
 		c.fault.Store(int32(storeRefuses))
 		c.startNodes(c.nodes...)
