@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/e2e/harness"
@@ -60,19 +61,51 @@ func measureLeaderLoss(b *testing.B, signal syscall.Signal) {
 
 // BenchmarkStalledMembers pauses one of five members for 100 to 300 ms every 500 ms, as a busy host does. Pass -benchtime 1x.
 func BenchmarkStalledMembers(b *testing.B) {
-	cluster := harness.StartCluster(b, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(5)})
+	measureStalls(b, 5, func(ctx context.Context, controls []*launcher.Node) {
+		for wait.Sleep(ctx, 300*time.Millisecond) {
+			stallNode(b, controls[rand.N(len(controls))])
+		}
+	})
+}
+
+// BenchmarkIndependentStalls pauses each member for 100 to 300 ms at random times, for a share of its time. Pass -benchtime 1x.
+func BenchmarkIndependentStalls(b *testing.B) {
+	for _, memberCount := range []int{3, 5} {
+		for _, percent := range []float64{12, 30} {
+			b.Run(fmt.Sprintf("members=%d,percent=%.0f", memberCount, percent), func(b *testing.B) {
+				meanInterval := float64(200*time.Millisecond) * (100 - percent) / percent
+				measureStalls(b, memberCount, func(ctx context.Context, controls []*launcher.Node) {
+					var tasks sync.WaitGroup
+					for _, control := range controls {
+						tasks.Go(func() {
+							for wait.Sleep(ctx, time.Duration(rand.ExpFloat64()*meanInterval)) {
+								stallNode(b, control)
+							}
+						})
+					}
+					tasks.Wait()
+				})
+			})
+		}
+	}
+}
+
+func stallNode(b *testing.B, node *launcher.Node) {
+	assert.NoError(b, node.Signal(syscall.SIGSTOP))
+	time.Sleep(100*time.Millisecond + rand.N(200*time.Millisecond))
+	assert.NoError(b, node.Signal(syscall.SIGCONT))
+}
+
+// measureStalls prints the durations of writes and the number of elections during 30 s of injectStalls.
+func measureStalls(b *testing.B, memberCount int, injectStalls func(context.Context, []*launcher.Node)) {
+	cluster := harness.StartCluster(b, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(memberCount)})
 	ctx, cancel := context.WithTimeout(b.Context(), 30*time.Second)
 	defer cancel()
 	before, waitForWrites := harness.SumControlMetrics(b, cluster), startWriters(ctx, b, cluster)
-	for wait.Sleep(ctx, 300*time.Millisecond) {
-		control := cluster.Nodes[rand.N(len(cluster.Nodes))]
-		require.NoError(b, control.Signal(syscall.SIGSTOP))
-		time.Sleep(100*time.Millisecond + rand.N(200*time.Millisecond))
-		require.NoError(b, control.Signal(syscall.SIGCONT))
-	}
+	injectStalls(ctx, cluster.Nodes)
 	const changesName = "etcd_server_leader_changes_seen_total"
 	durations := slices.Concat(waitForWrites()...)
-	fmt.Printf("%d writes: %s, %.0f elections\n", len(durations), formatDurations(durations), (harness.SumControlMetrics(b, cluster)[changesName]-before[changesName])/5)
+	fmt.Printf("%d writes: %s, %.0f elections\n", len(durations), formatDurations(durations), (harness.SumControlMetrics(b, cluster)[changesName]-before[changesName])/float64(memberCount))
 }
 
 // startWriters runs 20 origins until ctx ends. Its result returns the durations of each one's writes.
