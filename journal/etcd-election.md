@@ -52,3 +52,23 @@ Failing the waiting writes, alone, took the median after a kill from 211 to 39 m
 **The cost is false elections.** We had rejected a short timeout for that reason. In `BenchmarkStalledMembers`, a random member stops for 100 to 300 ms twice a second. In one run of 30 s each, that caused 10 elections instead of none,
 and writes were no slower: p99 was 174 ms instead of 185, and the longest 238 instead of 310. An election now costs less than the rest of such a stall. The heartbeats took about 1% of a core per member.
 This has not run on many machines.
+
+## The silence timeout does not follow stalls
+
+The origins' timeouts [follow their hosts' stalls](steal.md), so we measured what that could gain here. A fixed 400 ms stands for a timeout that has learned of stalls of up to 300 ms.
+In `BenchmarkIndependentStalls`, every member stops for 100 to 300 ms at random times, under 20 writers. The builds alternated three times, for 30 s and on six cores of a quiet machine each.
+That machine's own host withheld more CPU time in two runs with 150 ms.
+
+| Members; share of time stopped | 150 ms: elections | p99 of writes, ms | Longest | 400 ms: elections | p99 | Longest |
+|---|---|---|---|---|---|---|
+| 3; 12% | 3, 11, 10 | 117, 208, 187 | 299, 692, 579 | 0 | 192, 188, 207 | 465, 378, 353 |
+| 5; 12% | 13, 9, 9 | 175, 179, 203 | 649, 535, 325 | 0 | 208, 198, 198 | 495, 311, 299 |
+| 3; 30% | 15, 8, 11 | 405, 270, 259 | 1,009, 407, 1,151 | 0 | 289, 278, 265 | 524, 504, 301 |
+| 5; 30% | 13, 15, 10 | 273, 259, 283 | 1,142, 1,280, 500 | 0 | 280, 273, 286 | 407, 623, 567 |
+
+When the leader was paused for good, the writers' longest write had a median of 194, 184 and 169 ms with 150 ms, and of 418, 415 and 414 with 400.
+
+**We kept 150 ms.** False elections left p99 about the same. They cost up to 6% of the writes at 12%, up to 17% at 30%, and about doubled the longest write. A longer timeout would add 230 ms to every takeover after the loss
+of the leader's zone, which is when most takeovers occur. On cores that other work overloaded, 150 ms did worse: with five members at 30%, p99 was 436, 307 and 520 ms against 281, 312 and 302.
+
+The writes of over a second were not traced. They fit a campaign whose candidate stalls too, which leaves the election to Raft's timeout.
