@@ -109,6 +109,26 @@ func TestWriterThatChildrenCannotReachHandsOver(t *testing.T) {
 	}
 }
 
+func TestOnlyWatchedChannelsShowThatChildrenReachAWriter(t *testing.T) {
+	t.Parallel()
+	const originCount, channelsPerOrigin = 4, 4
+	for _, otherViewerCount := range []int{0, 1} {
+		c, name := startLargeCluster(t, originCount, channelsPerOrigin), buildRequest(0).Channel
+		c.runFor(HoldDownPeriod)
+		c.node(0).channel(name).writer.lastCommitted = new(media.Header)
+		for range 10 {
+			for index := range channelsPerOrigin {
+				recordedName := buildRequest(originCount * index).Channel
+				c.node(0).ObserveViewerCount(recordedName, min(index, otherViewerCount))
+				c.node(0).Confirm(recordedName, func(Confirmation) {})
+			}
+			c.node(1).runBarrier(name)
+			c.runFor(200 * time.Millisecond)
+		}
+		require.Equal(t, otherViewerCount > 0, c.states[name].WriterName() == "origin-0", "the other channels have %d viewers", otherViewerCount)
+	}
+}
+
 func TestLossOfWriterAndStoreCostsUnderThreeSeconds(t *testing.T) {
 	t.Parallel()
 	c, request := startLargeCluster(t, 4, 1), buildRequest(0)

@@ -86,7 +86,7 @@ func (n *Node) areMostChannelsReferred() bool {
 		for _, c := range n.activeChannels {
 			if w := c.writer; w != nil && w.referrals.hasLasted(0, now) {
 				n.referredMajority++
-			} else if w != nil && now-w.barrierAt < barrierTimeout {
+			} else if w != nil && now-min(w.barrierAt, w.viewedAt) < barrierTimeout { // An archiver sends barriers for channels without viewers too.
 				n.referredMajority--
 			}
 		}
