@@ -67,7 +67,57 @@ At peak, the load generators used 3.1 cores of a machine, the origin 0.28, and t
 
 The run found [one wrong answer](bugs/media-605-router-restarts-an-unnamed-stream.md). P2 and P4 held. P1 has no verdict: the histories of 21 origins were not collected, and the checker missed the second copy of 199 of 2,773 parts.
 
-## Many channels on small machines
+## Small machines
 
-**Question.** What saturates when each machine with 3 cores has 80 channels, as in the collapse with 20,000, and do the most watched channels survive it? Sixty machines keep the network's cost per packet and the
-spread between hosts, at a quarter of the price.
+These runs have 3 cores a machine, one of them for viewers, and a fraction of the bitrate. Each ran once, on new machines, and is invalid by its load generators. The control machines had 3 cores too.
+
+### 2,000 channels and 200,000 viewers on 250 machines
+
+**Question.** Do the changes hold where etcd has 1,500 clients, and machines have time to spare? `e70ce452` ran earlier with this load, on hosts that withheld more CPU time: 11% at the median against 3%.
+Its control nodes had more cores. The rows by stolen share allow for the first difference. The ladder is 30 to 500 kbit/s, and the ceiling of deal reach 97.4%.
+
+| | Limit | `e70ce452` | `62cc75bc` | Goal |
+|---|--:|--:|--:|--:|
+| Viewers on late load generators | | 18% | 6% | 5% |
+| Deal reach; worst second | | 95.8; 94.2% | 96.1; 95.7% | |
+| Delivery at peak: typical; slowest 1% | 10 ms | 14; 844 ms | 12; **203 ms** | 200 |
+| The same in the 5 s after the loss | 40 ms | 47; 1,666 ms | 17; **537 ms** | 500 |
+| The same in the 15 s after the return | 10 ms | 22; 975 ms | 13; 211 ms | |
+| Takeovers and gaps before the fault | 0 | 909; 16 | 47; 0 | Under 50; 0 |
+| Takeovers from the kill: half; 90%; 99%; last | 0.03 s | Half in 0.5 to 1 s, and 99% in 3 s, from their start | 0.35; 0.58; **0.81**; 0.98 s | 0.4 at 99% |
+| Empty control nodes are ready | | | 7.1 and 8.0 s | |
+| Under 5% stolen: median p99 of delivery; late answers | | 215 ms; 448 | 41 ms; 0 | 50; 0 |
+| 5 to 15% | | 343 ms; 12,940 | 107 ms; 423 | |
+| 15 to 30% | | 787 ms; 21,492 | 64 ms; 4,207 | |
+| Over 30%, which 35 and 4 machines had | | 1,075 ms; 39,913 | 151 ms; 615 | |
+
+The median machine was 56% idle at peak. No frame of a recorded viewer was lost, and P1, P2 and P4 held. The origins dropped 405 frames in the first 16 s, for an unknown reason.
+A takeover now waits almost only for its one write to etcd, which took up to 200 ms at the median and 500 ms at the 90th percentile. etcd's leader changed at least twice without a fault.
+
+### 80 channels on each machine
+
+**Question.** What saturates at the density of 20,000 channels, and do the most watched survive it? Sixty machines keep the network's cost per packet and the spread between hosts, at a quarter of the price.
+Each has 300 viewers, and the ladder is 6 to 100 kbit/s.
+
+| Commit | Channels | Stolen: median; 90th percentile | Deal reach from 16 to 50 s | 5 s after the loss | With two zones | After the return | Takeovers before the fault |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `c671766a` | 4,800 | 10; 38% | 71% | 7% | 28% | 38% | 966 |
+| `5f689d51` | 4,800 | 4; 25% | 94% | 17% | 66% | 60% | 3,884 |
+| `47853f7a` | 4,800 | 4; 18% | 95% | 34% | 71% | 78% | 1,087 |
+| `62cc75bc` | 20,000 | 7; 14% | **56%** | 21% | **2%** | **3%** | 254 |
+
+The first row's hosts were busier, so its distance from the others overstates the gain. The reports do not divide deal reach by channel.
+
+With 4,800, the two cores of the nodes are full. 40% of a machine's time is the kernel's, for the tunnel's packets, and an origin sends about 1,000 probes, 1,800 acknowledgements and 750 records a second.
+Two zones cannot carry the load, so 2,000 channels are suspended. The watched ones stall too, for about 10 s, while origins have a queue delay of 200 ms at the median and 3 s at the 90th percentile.
+
+**With 20,000, etcd collapsed before any viewer came.** This was our mistake in part: the control machines had 3 cores, where the manual asks for 8, so the run does not repeat the earlier one, and does not say what 8 would do.
+It does show that an overloaded etcd does not recover.
+
+- Control machines were 80 to 90% busy from the start, and their nodes grew to 2.4 GiB. They sent 19 GB to watchers before the first viewer.
+- Most writes timed out and were repeated: from 16 to 50 s, 59,219 of 61,186 writes of events failed. etcd still applied 1,750 puts a second.
+- The leader changed about 35 times in three minutes. 5,200 channels never started.
+- After the loss, under 600 of about 4,900 takeovers succeeded, and the returned nodes never became ready. Channels of the surviving writers stopped too, which we have not traced.
+  Their origins may have lost their leases: [without etcd and a store](../docs/reference/promises.md), a channel plays for only 6 s.
+
+What stands in the way is that each origin limits only its own requests, so 250 of them can still queue more than etcd completes within their timeout. Starts and deals then displace takeovers.
