@@ -129,6 +129,22 @@ func TestOnlyWatchedChannelsShowThatChildrenReachAWriter(t *testing.T) {
 	}
 }
 
+func TestReferralsAreIgnoredOnlyIfEveryQuorumLacksCPUTime(t *testing.T) {
+	t.Parallel()
+	for busyCount := range storeCount {
+		c := startLargeCluster(t, 3, 1)
+		n := c.node(0)
+		w := n.channel(buildRequest(0).Channel).writer
+		w.lastCommitted = new(media.Header)
+		for _, f := range w.followers[1 : 1+busyCount] {
+			p := n.peersByName[f.Name]
+			p.cpuState, p.queueDelay = cpuExhausted, SaturatedDelay
+		}
+		w.handleReferral()
+		require.Equal(t, busyCount < 2, w.referrals.hasLasted(0, n.readClock()), "%d busy members", busyCount)
+	}
+}
+
 func TestLossOfWriterAndStoreCostsUnderThreeSeconds(t *testing.T) {
 	t.Parallel()
 	c, request := startLargeCluster(t, 4, 1), buildRequest(0)

@@ -248,10 +248,12 @@ func (w *Writer) getQueueDelay() time.Duration {
 	})))
 }
 
-// lacksCPU reports whether this node or a member that keeps answering has no spare CPU time.
+// lacksCPU reports whether this node, or a member that every quorum needs and that keeps answering, has no spare CPU time.
 func (w *Writer) lacksCPU() bool {
-	return w.node.cpuState != cpuSpare || slices.ContainsFunc(w.followers, func(f *follower) bool {
-		p := w.node.peersByName[f.Name]
-		return w.node.isSlowButAlive(p) && p.cpuState != cpuSpare
-	})
+	return w.node.cpuState != cpuSpare || w.selectQuorumValue(func(f *follower) uint64 {
+		if p := w.node.peersByName[f.Name]; w.node.isSlowButAlive(p) && p.cpuState != cpuSpare {
+			return 0
+		}
+		return 1
+	}) == 0
 }

@@ -8,7 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// In this seed, an acknowledgement reaches a superseded writer 4.7 s late, after the fence of its successor's region.
+// In this seed, an acknowledgement once reached a superseded writer 4.7 s late, after the fence of its successor's region. Its schedule
+// has changed since, and only the next test fails without mayBeFencedWithSuccessor.
 func TestSeedWithAcknowledgementAfterTheFence(t *testing.T) {
 	_, err := runSeed(newUnfitRegionWorld, 7913074689)
 	require.NoError(t, err)
