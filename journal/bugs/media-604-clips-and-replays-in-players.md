@@ -15,6 +15,10 @@
 **Wrong guess.** Listing the final gaps with `EXT-X-GAP` for every client left one of three browser players stuck in `TestStockPlayersFollowARecordingThatGrowsAndEnds`.
 The router therefore adds `play_gaps` for browsers. That playlist keeps its gaps when it ends, so nothing listed disappears.
 
+**Found later**, by an independent test of faults: for other clients, a playlist dropped its unneeded reserved numbers when the show ended. A player that had followed it found later segments under
+lower media sequence numbers, and ffmpeg's segments also changed their URIs. The router now adds `keep_numbers` for those clients while the replay grows (`TestPlaylistKeepsItsSequenceNumbersWhenTheShowEnds`).
+A client that builds a media playlist's URL itself still sees the change.
+
 **Cost.** A clip reserves 512 bytes a second, and pads what its joined parts save. A range reads its whole group of pictures, and the part of a group beyond 2 MiB is read twice.
 A growing replay without audio gets silence, because audio may follow. ffmpeg's segments of a growing replay are cached apart from other players'.
 

@@ -44,6 +44,24 @@ func TestFilledGapLeavesNothingInAFinalPlaylistOrAClip(t *testing.T) {
 	require.Len(t, filled.fetchBody("clip.mp4"), len(startFixtureWithBatches(t, all[:5], archivetest.SplitIntoSegments(log.records)[5:]).fetchBody("clip.mp4")))
 }
 
+func TestPlaylistKeepsItsSequenceNumbersWhenTheShowEnds(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(5, true)
+	log.startTimeline()
+	log.appendSegments(3, true)
+	log.appendEnd()
+	all := archivetest.SplitIntoSegments(log.records)
+	growing, ended := startFixtureWithBatches(t, all[:3], all[5:7], all[3:5]), startFixtureWithBatches(t, all[:3], all[5:7], all[3:5], all[7:])
+	for _, userAgent := range []string{"Mozilla/5.0", "Lavf/59.27.100", "ExoPlayerLib/2.19.1"} {
+		name, _ := growing.fetchVariant(userAgent)
+		require.Contains(t, growing.fetchBody(name), "#EXTINF:0.001,", "the gap must have left a spare")
+		listed, final := listMediaNames(growing.fetchBody(name)), listMediaNames(ended.fetchBody(name))
+		require.Equal(t, listed, final[:min(len(listed), len(final))], userAgent)
+		laterName, _ := ended.fetchVariant(userAgent)
+		require.NotContains(t, ended.fetchBody(laterName), "#EXT-X-GAP")
+	}
+}
+
 func TestFinalPlaylistMarksAGapThatHasNoNumber(t *testing.T) {
 	log := newTestLog(t)
 	log.appendSegments(3, true)

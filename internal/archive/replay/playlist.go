@@ -52,6 +52,7 @@ func (s *Service) buildMultivariant(ctx context.Context, recording *archive.Reco
 	}
 	// A playlist must grow while the host is away. A browser's player that reaches its end in marked gaps skips media or stops.
 	request.playsGaps = !listed.isFinal && (strings.HasPrefix(request.UserAgent, "Mozilla/") || strings.HasPrefix(request.UserAgent, "AppleCoreMedia/"))
+	request.keepsNumbers = !listed.isFinal && !request.playsGaps
 	playlist, query := hls.BuildMultivariantPlaylist(declareAudio(recording.Ladder, audio), baseURLs...), request.formatQuery()
 	playlist.OmitsSubtitles = frontend.IsFFmpeg(request.UserAgent)
 	for index := range playlist.Variants {
@@ -73,9 +74,9 @@ func encodeText(fields []httpserver.Field, text []byte, acceptsGzip bool) ([]htt
 type playlistKey struct {
 	stateKey
 	segmentRange
-	rung                             string
-	silence                          audioConfig
-	isInBand, playsGaps, acceptsGzip bool
+	rung                                           string
+	silence                                        audioConfig
+	isInBand, playsGaps, keepsNumbers, acceptsGzip bool
 }
 
 func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording, request *request) (*httpserver.Response, error) {
@@ -87,7 +88,9 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 	if err != nil {
 		return nil, err
 	}
-	key := playlistKey{getStateKey(recording), listed, rung.Name, request.silence, request.isInBand, request.playsGaps, request.AcceptsGzip}
+	// For a player that has seen the playlist grow, each number keeps its position, which is its media sequence number.
+	isRenumbered := listed.isFinal && !request.playsGaps && !request.keepsNumbers
+	key := playlistKey{getStateKey(recording), listed, rung.Name, request.silence, request.isInBand, request.playsGaps, request.keepsNumbers, request.AcceptsGzip}
 	return s.loadResponse(ctx, key, func(ctx context.Context) ([]httpserver.Field, []byte, error) {
 		if listed.isFinal && !request.playsGaps {
 			var err error
@@ -97,7 +100,7 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 		}
 		// The segments before a change need their parameter sets too, or a decoder keeps the later ones after a backward seek.
 		writer := playlistWriter{rung: rung, isInBand: request.isInBand && rung.Name != hls.CaptionsName, audio: request.silence}
-		if writer.isInBand && listed.isFinal {
+		if writer.isInBand && listed.isFinal && !request.keepsNumbers {
 			var err error
 			if writer.isInBand, err = hasSeveralInitSections(ctx, recording, listed, rung); err != nil {
 				return nil, nil, err
@@ -114,8 +117,6 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 			if err != nil {
 				return nil, nil, err
 			}
-			// In a playlist that grows, each number keeps its position, which is its media sequence number.
-			isRenumbered := listed.isFinal && !request.playsGaps
 			if isRenumbered && segment.IsSpare() {
 				continue
 			}

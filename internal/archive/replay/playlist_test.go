@@ -161,7 +161,7 @@ func TestRouterListsBothEdgesAndRedirectsTheRest(t *testing.T) {
 	assert.Equal(t, 6, strings.Count(text, "#EXT-X-STREAM-INF"))
 	assert.Contains(t, text, "\nhttp://a/00000000000000a1/72p.m3u8?cue=a+b\n")
 	assert.Contains(t, text, "\nhttp://b/00000000000000a1/144p.m3u8?cue=a+b\n")
-	assert.Contains(t, string(f.route("latest/index.m3u8", "", "Lavf/59.27.100").Body()[0]), "72p.m3u8?in_band=1\n")
+	assert.Contains(t, string(f.route("latest/index.m3u8", "", "Lavf/59.27.100").Body()[0]), "72p.m3u8?in_band=1&keep_numbers=1\n")
 
 	recorder := httptest.NewRecorder()
 	httpserver.Endpoint(func(_ *httpserver.Request, respond func(*httpserver.Response)) {

@@ -70,6 +70,8 @@ type request struct {
 	isInBand bool
 	// playsGaps selects playlists that list the host's absence as gray media, also at their end.
 	playsGaps bool
+	// keepsNumbers selects playlists whose segments keep their media sequence numbers and URIs when the broadcast ends, as with playsGaps.
+	keepsNumbers bool
 	// silence is the format of the audio that is added to the media, or to a playlist's segments before its first audio.
 	silence audioConfig
 	// version is that of the clip to which the ranges of this URL refer, or empty.
@@ -189,6 +191,7 @@ func (r *request) parseQuery() error {
 		r.date, err = parseDate("date", values.Get("date"))
 		return err
 	}
+	r.keepsNumbers = values.Has("keep_numbers")
 	if r.isInBand, r.playsGaps = values.Has("in_band"), values.Has("play_gaps"); r.kind == kindPlaylist && values.Has("silence") {
 		var isValid bool
 		if r.silence, isValid = parseSilence(values.Get("silence")); !isValid {
@@ -245,6 +248,7 @@ func (r *request) formatQuery() string {
 	addParameter("rung", url.QueryEscape(r.rung), r.rung != "" && r.kind != kindPlaylist)
 	addParameter("in_band", "1", r.isInBand)
 	addParameter("play_gaps", "1", r.playsGaps)
+	addParameter("keep_numbers", "1", r.keepsNumbers)
 	addParameter("silence", r.silence.formatHexadecimal(), r.silence != "")
 	addParameter("version", url.QueryEscape(r.version), r.version != "")
 	if parameters == nil {
