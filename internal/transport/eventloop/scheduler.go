@@ -67,6 +67,9 @@ type scheduler struct {
 	firstEvents, events, scheduledWrites, deferredReads, handshakes queue[queuedConn]
 	urgentWrites, closedConns                                       queue[*Conn]
 	answers                                                         answerHeap
+	// creditedEvents holds the events of open connections that may use the setup credit. Unlike firstEvents, they become
+	// due while the loop is behind, so their requests are not stranded when the credit ends.
+	creditedEvents queue[queuedConn]
 	// A burst is a period in which scheduled writes are waiting, as when one part goes to thousands of viewers.
 	// burstNumber identifies the current or next one, and is never 0.
 	burstNumber uint64
@@ -107,7 +110,7 @@ func (l *Loop) Delay() time.Duration {
 // CanAddMedia reports that a write ahead of the queue may take a little media along. It may not on a busy link, or
 // while a request has waited unread for three quarters of the default budget.
 func (l *Loop) CanAddMedia() bool {
-	inputDelay := max(l.queueDelay(&l.firstEvents), l.queueDelay(&l.events), l.queueDelay(&l.deferredReads))
+	inputDelay := max(l.queueDelay(&l.firstEvents), l.queueDelay(&l.creditedEvents), l.queueDelay(&l.events), l.queueDelay(&l.deferredReads))
 	return !l.isLinkBusy() && inputDelay <= DefaultBudget*3/4
 }
 
@@ -191,6 +194,8 @@ func (l *Loop) selectTask() (selected workClass, task func(*Loop)) {
 	selected, task = classDue, l.selectDueTask()
 	setupClass := l.selectSetupClass()
 	consider(setupClass, l.isHandshakeReady(), (*Loop).runHandshake)
+	isCreditedOlder := l.queueDelay(&l.creditedEvents) >= l.queueDelay(&l.firstEvents)
+	consider(setupClass, l.creditedEvents.len() > 0 && isCreditedOlder, (*Loop).runCreditedEvent)
 	consider(setupClass, l.firstEvents.len() > 0, (*Loop).runFirstEvent)
 	consider(setupClass, slices.ContainsFunc(l.listeners, (*Listener).isReady), (*Loop).runAccepts)
 	consider(classEvent, l.events.len() > 0, (*Loop).runEvent)
@@ -220,7 +225,8 @@ func (l *Loop) selectDueTask() func(*Loop) {
 	if l.isBehind() {
 		firstEventAge, acceptAge = 0, 0
 	}
-	switch oldest := max(eventAge, readAge, answerAge, firstEventAge, acceptAge); {
+	creditedEventAge := l.queueDelay(&l.creditedEvents)
+	switch oldest := max(eventAge, creditedEventAge, readAge, answerAge, firstEventAge, acceptAge); {
 	case l.urgentWrites.len() > 0:
 		return (*Loop).runUrgentWrites
 	case oldest < l.budget/2:
@@ -229,6 +235,8 @@ func (l *Loop) selectDueTask() func(*Loop) {
 		return (*Loop).runAnswer
 	case oldest == eventAge:
 		return (*Loop).runEvent
+	case oldest == creditedEventAge:
+		return (*Loop).runCreditedEvent
 	case oldest == firstEventAge:
 		return (*Loop).runFirstEvent
 	case oldest == acceptAge:

@@ -252,3 +252,23 @@ func TestDueReadLeavesTheWriteToTheQueue(t *testing.T) {
 	runAllTasks(loop)
 	require.Equal(t, []string{"viewer read ahead"}, *calls)
 }
+
+func TestOpenConnectionsRequestIsDueAfterTheSetupCreditEnds(t *testing.T) {
+	loop, calls := newManualLoop(t), new([]string)
+	joined, sendInput := openRecordedConn(t, loop, "joined", calls)
+	playing, _ := openRecordedConn(t, loop, "playing", calls)
+	adoptSocketPair(t, loop, loop.now.Add(-time.Second), nil, newRecordingHandler())
+	joined.remainingSetupEventCount = setupEventCount
+	sendInput()
+	loop.addConditions(joined, conditionReadable, loop.now)
+	playing.ScheduleWrite()
+	loop.now = loop.now.Add(DefaultBudget / 2)
+	loop.chargeSetup(2 * maxSetupCredit)
+	require.Equal(t, classThrottled, loop.selectSetupClass())
+
+	class, runTask := loop.selectTask()
+	require.Equal(t, classDue, class)
+	runTask(loop)
+	require.Equal(t, []string{"joined read"}, *calls)
+	require.Nil(t, loop.selectDueTask(), "the older new connection must not be due")
+}

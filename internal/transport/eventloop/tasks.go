@@ -76,6 +76,11 @@ func (l *Loop) runFirstEvent() {
 	l.firstEvents.pop().conn.handleEvent()
 }
 
+func (l *Loop) runCreditedEvent() {
+	l.isSetupTask = true
+	l.creditedEvents.pop().conn.handleEvent()
+}
+
 func (l *Loop) runEvent() { popPrefetching(&l.events).conn.handleEvent() }
 
 // readBeforeWrite handles the connection's queued input without writing, so that its answers share the write that follows.
@@ -114,7 +119,11 @@ func (l *Loop) addConditions(conn *Conn, added conditions, start time.Time) {
 	case conn.conditions != 0:
 	case conn.remainingSetupEventCount > 0 && l.hasSetupCredit():
 		conn.remainingSetupEventCount--
-		l.firstEvents.push(queuedConn{conn, start})
+		if conn.state == stateOpen {
+			l.creditedEvents.push(queuedConn{conn, start})
+		} else {
+			l.firstEvents.push(queuedConn{conn, start})
+		}
 	default:
 		conn.remainingSetupEventCount = 0
 		l.events.push(queuedConn{conn, start})
