@@ -58,8 +58,37 @@ These pairs ran at the same moment, with new seeds. The host withheld a tenth of
 | 6,000 join 1,000 | 587 to 266 | 1.2 to 1.1 | 61 to **77%** | 0 |
 | 7,700 join 1,283 | 993 to 907\* | 0.5 to 0.4 | 52 to **67%** | 0 |
 
-**The cost is late answers with 11,000 viewers,** in two of three runs. The likely cause is the media in due answers, and it was not traced.
+Two of three runs with 11,000 viewers had more late answers. The first guess, the media in due answers, was wrong: see [below](#the-late-answers).
 Viewers per server core were 2,340, 2,204\* and 2,258, against 2,112, 2,161 and 2,055\*, with 3,000 viewers on six cores.
+
+## The late answers
+
+A trace recorded which task read each late request, and when. In the four runs with late answers, 1,361 of 1,644 had lain unread in the queue of first events, for a median of 630 to 800 ms per run, and were answered at once when read.
+They belonged to open connections whose input was queued while the worker had setup credit. The credit ended 1.5 to 2 s after the kill, or during the ramp. That queue then got 5 to 10% of the worker,
+and was never due. Events of open connections now have a queue of their own, which [becomes due](bugs/requests-stranded-without-setup-credit.md) like any other input.
+
+The runs are at full size, two at the same moment, with a zone killed under 11,000 viewers. Each cell has the late answers, the p99 in ms, and the points of deal reach lost.
+
+| Seed | Before | Own queue (chosen) | No media with due answers | Both |
+|--:|---|---|---|---|
+| 11 | 682; 560; 7.5\* | 0; 640; 3.9\* | 1,094; 789; 0.9\* | 0; 1,077; 0.6 |
+| 12 | 372; 677; 1.3\* | 0; 578; 0.3\* | | |
+| 13 | 102; 474; 0.6 | 1; 483; 0.5\* | | |
+| 14 | 488; 575; 1.0\* | 1; 500; 0.5\* | 0; 1,108; 0.7\* | 1; 870; 0.5\* |
+| 15 | 0; 1,000; 1.4 | 0; 821; 0.5\* | | |
+| 16 | 0; 831; 2.6 | 1; 640; 0.8 | | |
+
+The first two columns are pairs, and so are the last two. The host withheld 3% of the CPU time in the first pair. Most runs are invalid, so the delays only indicate a direction.
+An earlier cutoff for the media is no fix: without any, one run still had 1,094 late answers. Other loads had one pair each:
+
+| Case | Before | Own queue |
+|---|---|---|
+| 8,000, killed | 0; 421; 0.2 | 0; **656**; 0.2 |
+| 8,000, paused (without the paused edge's own answers) | 0; 570; 0.9\* | 0; **747**; 0.9\* |
+| 12,500, killed | 0; 1,184; 1.6 | 0; 583; 0.4 |
+| 7,700 join 1,283 | 0; 839; 0.3 | 0; 484; 0.7 |
+
+**One late answer remains in three of six runs,** after 679 to 844 ms. It too was read from the queue of first events, where a connection's event still waits if it was queued before the connection was open.
 
 ## What lost
 
