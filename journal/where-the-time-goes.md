@@ -7,11 +7,11 @@ waiting for other machines? One machine cannot show the spread between hosts, et
 
 ## Method
 
-`vaselka bench machine` ran once, on `c671766a`, over cleartext and without recording. The machines were virtual, with AMD EPYC processors and a round trip of 2 to 3 ms through tunnels that use their cores.
+`vaselka bench machine` ran once on `c671766a`, and once on `dc110b62` with other machines, over cleartext and without recording. The machines were virtual, with AMD EPYC processors and a round trip of 2 to 3 ms through tunnels that use their cores.
 Every 2 s, a script read each machine's `/proc/stat`, each thread's run-queue time, and the nodes' `/metrics`. The build had one more histogram, of a record's age when it reaches a relay or an edge.
 Figures from histograms are their buckets' upper bounds. A machine's viewers use only its own three edges, and run on four of its cores.
 
-**The run is invalid.** 41% of the viewers were on late load generators, and some generators reached the machines' limit of 20,000 descriptors.
+**Both runs are invalid.** 41 and 45% of the viewers were on late load generators, and some generators reached the machines' limit of 20,000 descriptors.
 
 ## Before the changes
 
@@ -66,6 +66,58 @@ At peak, the load generators used 3.1 cores of a machine, the origin 0.28, and t
 - Of an origin's 1,100 messages a second, 400 were probes for barriers, and 480 acknowledgements. Only 80 carried records.
 
 The run found [one wrong answer](bugs/media-605-router-restarts-an-unnamed-stream.md). P2 and P4 held. P1 has no verdict: the histories of 21 origins were not collected, and the checker missed the second copy of 199 of 2,773 parts.
+
+## After the changes
+
+The changes were to [takeovers](mass-takeover.md), [stalls](steal.md), [etcd's reads](shared-reads.md) and [elections](etcd-election.md), [the order of work in an overload](overload-order.md), and
+[the edge's scheduler](one-turn-per-connection.md). Deal reach rose from 89.8 to **92.1%**, and the bitrate from 1,280 to 1,743 kbit/s. The hosts withheld about as much: at peak, 2% at the median and 20% at the 90th percentile, against 3 and 13%.
+These machines were idle for longer at a higher bitrate, so their processors may have been faster. On six machines that ran both commits, the gain was 1.4 points and 13% of the bitrate, in one invalid run each.
+
+| Request | Limit | Typical | Slowest 1% |
+|---|--:|--:|--:|
+| Commit at peak | 5 ms | 10 ms | 200 ms |
+| A record's arrival at an edge at peak | 8 ms | 20 ms | 200 ms |
+| Delivery at peak | 10 ms | 70 ms | **1,403 ms** |
+| Delivery in the 5 s after the loss | 40 ms | 84 ms | **1,620 ms** |
+| Delivery in the 15 s after the return | 10 ms | 114 ms | **2,290 ms** |
+| A write to etcd at peak | 8 ms | 50 ms | 100 ms |
+| A takeover after the loss | 30 ms | **500 ms** | 1,000 ms |
+
+| Phase | Half | 90% | Last |
+|---|--:|--:|--:|
+| Origins and control nodes are ready | 4.7 s | 5.1 s | 5.6 s |
+| The 686 takeovers end, from the kill | 0.65 s | 0.80 s | 1.95 s |
+| Their encoders are connected | 0.65 s | 0.82 s | 1.97 s |
+| A machine's deal reach is within 2 points, from the kill | 0 s | 8 s | Over 16 s |
+| The 83 empty origins are ready, from the return | 0.9 s | 1.2 s | 1.5 s |
+| The two empty control nodes are ready | 2.8 s | | 3.6 s |
+| A machine's deal reach is within 2 points, from the return | 4 s | 12 s | Over 15 s |
+
+| Median machine | Deal reach; worst second | Programs | Kernel | Disk | Stolen | Idle | Edges: cores used; waited for |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Ramp | 94.3% | 13% | 22% | 1.4% | 6% | 54% | 0.9; 0.9 |
+| Peak | 92.3; 90.3% | 37% | 44% | 0.4% | 2% | 13% | 2.2; 4.1 |
+| Loss | 90.9; 89.2% | 38% | 41% | 0.4% | 2% | 15% | 2.0; 2.0 |
+| Two zones | 93.0; 92.1% | 35% | 40% | 0.5% | 2% | 20% | 2.1; 1.6 |
+| Return | **89.5; 82.1%** | 39% | 44% | 0.3% | 3% | 12% | 2.2; 4.1 |
+
+| Stolen share | Machines | Their median deal reach | kbit/s | Delivery p99 | Late answers |
+|---|--:|--:|--:|--:|--:|
+| Under 5% | 127 | 94.0% | 1,927 | 989 ms | 502,491 |
+| 5 to 15% | 91 | 93.2% | 1,474 | 1,191 ms | 749,015 |
+| 15 to 30% | 27 | 92.5% | 1,346 | 1,400 ms | 316,231 |
+| Over 30% | 5 | 69.5% | 285 | 2,958 ms | 270,590 |
+
+88 takeovers came before the fault. The run had 4 gaps, and the origins dropped 495 frames, none of a recorded viewer. P1, P2 and P4 held, and no player displayed a frame twice.
+
+### What stands in the way
+
+- **A valid run needs more cores than the 2,048 that we can get.** The load generators take 3.0 of their 4 cores at the median machine, and were already late with 45% of the viewers. Edges take 2.2, and the machines are 85% busy.
+  In the ramp, deal reach was 94.3% with half of the machines' time idle.
+- **Edges that share cores misjudge their capacity.** Each worker measures only its own share, so a returning edge takes the cores that the others were using. On six machines, one worker per edge instead of two raised the worst
+  second after the return from 74.9 to 90.5%, and cost a sixth of the bitrate (one invalid run each). That is a setting of the benchmark, and we left it.
+- **A takeover still waits for etcd.** Here 586 of them wrote an intent, against 91 of 674 on the small machines. That write is skipped only once the writer refuses connections, which a large process presumably did late.
+  Each write took up to 200 to 500 ms beside 1,996 writes for deals.
 
 ## Small machines
 
