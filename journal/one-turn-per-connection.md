@@ -114,3 +114,16 @@ in three runs, of which one fell to 83% at the loss. With the final weights it r
 - While new connections have their credit, the burst gets a twentieth of the worker, and a player of a high rung gets one part per round. A weight that rises only when new connections have waited
   for 200 ms might keep the gain of equal weights and the deal reach. It was not built.
 - Admission lets held rungs fill a worker for about 4 s after the loss, so its backlog drains slowly.
+
+## Against the fifth release
+
+`e70ce452` and `4c6a5ae4` alternated three times on a quiet machine, with both cases side by side. All runs were valid, each by its own commit's check, and had no late answer.
+
+| Case | `e70ce452` | `4c6a5ae4` |
+|---|---|---|
+| A zone's loss with 8,000 viewers on 18 cores, seed 8311: delivery p99 of the run, ms | 859, 779, 948 | **466, 501, 415** |
+| Its deal reach in the worst second | 93.2, 93.4, 93.7% | 93.6, 93.7, 93.7% |
+| Its lowest kbit/s in the 10 s after the loss | 1,057, 1,188, 1,186 | 1,201, 1,196, 1,245 |
+| 6,000 viewers on 14 cores without a fault: viewers per server core | 1,869, 2,207, 2,085 | 2,055, 2,091, 2,143 |
+
+The delay has halved, and is still three times its goal of 150 ms. Viewers per core are equal within the spread.

@@ -107,6 +107,49 @@ func TestLateWebhookHasTheLabelsOfItsRevisionWithoutEtcdHistory(t *testing.T) {
 	}
 }
 
+func TestDeletedChannelsLastWebhookKeepsItsLabelsWhenItsIDIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := &labelFixture{webhookFixture: newWebhookFixture(t, acceptEveryEvent)}
+		channelID := f.createShop(t, "first")
+		require.NoError(t, f.client.DeleteChannel(t.Context(), "shop"))
+		f.queueEvent(t, channelID, "first")
+		sender := f.newSender(t, "control-1")
+		sender.Channels = metadata.NewChannels(f.etcd.NewClient(t))
+		successor := metadata.Channel{ID: channelID, Settings: metadata.ChannelSettings{Labels: metadata.Labels{"seller": "second"}}}
+		isCreated, err := sender.Channels.CreateWithUsedID(t.Context(), "shop", successor, func() error { return nil })
+		require.NoError(t, err)
+		require.True(t, isCreated)
+		f.queueEvent(t, channelID, "second")
+		metadatatest.RunInBackground(t, sender.Channels.Run)
+		metadatatest.RunInBackground(t, sender.Run)
+		f.requireSellers(t)
+	})
+}
+
+func TestKnownIssueWebhookHasTheLabelsOfAnotherNameWithItsID(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := &labelFixture{webhookFixture: newWebhookFixture(t, acceptEveryEvent)}
+		channelID := f.createShop(t, "first")
+		require.NoError(t, f.client.DeleteChannel(t.Context(), "shop"))
+		f.queueEvent(t, channelID, "second") // Expect "first" once this is fixed.
+		sender := f.newSender(t, "control-1")
+		sender.Channels = metadata.NewChannels(f.etcd.NewClient(t))
+		successor := metadata.Channel{ID: channelID, Settings: metadata.ChannelSettings{Labels: metadata.Labels{"seller": "second"}}}
+		_, err := sender.Channels.CreateWithUsedID(t.Context(), "other", successor, func() error { return nil })
+		require.NoError(t, err)
+		_, err = sender.Channels.Delete(t.Context(), "other")
+		require.NoError(t, err)
+		metadatatest.RunInBackground(t, sender.Channels.Run)
+		metadatatest.RunInBackground(t, sender.Run)
+		f.requireSellers(t)
+	})
+	if !t.Failed() {
+		t.Skip("expected failure of STATE-603: the event has the last labels of its ID, which another name had")
+	}
+}
+
 func TestWebhookIgnoresACacheThatIsBehindItsRevision(t *testing.T) {
 	t.Parallel()
 	memnet.RunTest(t, func(t *testing.T) {

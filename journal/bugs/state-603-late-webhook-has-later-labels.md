@@ -27,6 +27,9 @@ Every 10 s, the elected sender deletes the keys that no undelivered event needs,
 | The search for a write whose response was lost | It returns an error, which leaves the outcome open, as a timeout does. |
 | The migration of the webhooks of releases without an outbox | It reports the net changes. It runs at the sender's start, and that node compacts 30 s later at the earliest. |
 
-**Remains.** During an upgrade, a control node of an earlier release stores no replaced labels, so an event that waits across its change has the later ones.
+**A regression of the fix,** found by an independent test: a deleted show's `broadcast.ended` follows the deletion, so it took the labels of a successor with the same name and ID. That successor's creation now stores the deleted labels too
+(`TestDeletedChannelsLastWebhookKeepsItsLabelsWhenItsIDIsUsedAgain`).
+
+**Remains.** If the ID goes to another name, which is deleted too, the event has that channel's labels. An expired cue's `cue.ended` is queued 2 s after its end, and has the labels of that time. During an upgrade, a control node of an earlier release stores no replaced labels, so an event that waits across its change has the later ones.
 
 **Tests.** `TestLateWebhookHasTheLabelsOfItsRevisionWithoutEtcdHistory` replaces a test that expected the last labels after a compaction. `TestWebhookIgnoresACacheThatIsBehindItsRevision`.

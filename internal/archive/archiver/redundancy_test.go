@@ -100,6 +100,30 @@ func TestLossOfTheArchiverThatHasCollectedAChunkCausesNoGap(t *testing.T) {
 	})
 }
 
+func TestKnownIssueLossOfAnArchiverLeavesGapsIfOriginsSpoolsAreHalfFull(t *testing.T) {
+	runClusterWithPeer(t, func(c *testCluster, origin, peer *testOrigin) {
+		origin.broadcastWithoutArchivers(1<<30, time.Minute)
+		limit := origin.spool.spool.mediaSize.Load() * 3 / 2
+		for _, restarted := range []*testOrigin{origin, peer} {
+			restarted.kill()
+			restarted.start(limit)
+		}
+		c.fault.Store(int32(storeRefuses))
+		c.startNodes(c.nodes...)
+		c.broadcastFor(30 * time.Second)
+		c.nodes[0].kill()
+		c.nodes[0].spool = archivetest.NewMemoryStore()
+		c.fault.Store(int32(storeWorks))
+		c.broadcastFor(20 * time.Second)
+		c.endBroadcast()
+		time.Sleep(5 * time.Minute)
+		require.Positive(t, c.readRecording().MissingSegmentCount, "if no segment is missing, make this test assert that")
+	})
+	if !t.Failed() {
+		t.Skip("expected failure of LOSS-609: only the lost archiver had the chunks that it collected")
+	}
+}
+
 func TestOriginRetainsCollectedChunksOnlyInHalfOfItsSpool(t *testing.T) {
 	runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
 		const limit = 100 << 10

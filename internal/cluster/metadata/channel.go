@@ -140,7 +140,7 @@ func (c *Channels) CreateWithUsedID(ctx context.Context, name string, channel Ch
 func formatIDTombstoneKey(id uint64) string { return "id=" + formatChannelID(id) }
 
 // buildIDClauses returns the clauses that let at most one of the transactions succeed that have called checkID concurrently.
-func (c *Channels) buildIDClauses(ctx context.Context, id uint64, checkID func() error) ([]Clause, error) {
+func (c *Channels) buildIDClauses(ctx context.Context, name string, id uint64, checkID func() error) ([]Clause, error) {
 	if checkID == nil {
 		return nil, nil
 	}
@@ -157,8 +157,9 @@ func (c *Channels) buildIDClauses(ctx context.Context, id uint64, checkID func()
 		return nil, err
 	}
 	clauses, outdatedErr := c.buildOutdatedPuts(deleted)
+	labelWrites, labelErr := c.buildDeletedLabelsPuts(name, deleted)
 	write, err := c.tombstones.BuildPut(key, struct{}{})
-	return append(clauses, c.tombstones.BuildCondition(key, tombstone.Revision), write), errors.Join(outdatedErr, err)
+	return append(slices.Concat(clauses, labelWrites), c.tombstones.BuildCondition(key, tombstone.Revision), write), errors.Join(outdatedErr, labelErr, err)
 }
 
 func (c *Channels) createChannel(ctx context.Context, name string, channel Channel, checkID func() error) (isCreated bool, err error) {
@@ -174,7 +175,7 @@ func (c *Channels) createChannel(ctx context.Context, name string, channel Chann
 	if err != nil {
 		return false, err
 	}
-	idClauses, err := c.buildIDClauses(ctx, channel.ID, checkID)
+	idClauses, err := c.buildIDClauses(ctx, name, channel.ID, checkID)
 	if err != nil {
 		return false, err
 	}

@@ -18,6 +18,16 @@ func (c *Channels) buildReplacedLabelsPut(previous Entry[Channel]) (Clause, erro
 	return c.replacedLabels.BuildPut(fmt.Sprintf("%s/%d/%d", previous.Key, previous.Value.ID, previous.Revision), previous.Value.Settings.Labels)
 }
 
+// buildDeletedLabelsPuts returns the write, if any, that belongs in the transaction which creates name with the ID of deleted.
+// A deleted channel's last events follow its deletion, so its labels are valid until then.
+func (c *Channels) buildDeletedLabelsPuts(name string, deleted DeletedChannel) ([]Clause, error) {
+	if !deleted.HasState() {
+		return nil, nil
+	}
+	write, err := c.replacedLabels.BuildPut(fmt.Sprintf("%s/%d/deleted-%d", name, deleted.Channel.ID, deleted.DeletedAt.UnixNano()), deleted.Channel.Settings.Labels)
+	return []Clause{write}, err
+}
+
 // sortKeysByRevision returns the keys of revisions, from the oldest.
 func sortKeysByRevision(revisions map[string]int64) []string {
 	return slices.SortedFunc(maps.Keys(revisions), func(a, b string) int { return cmp.Compare(revisions[a], revisions[b]) })
