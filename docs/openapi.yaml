@@ -916,6 +916,7 @@ components:
               created_at: { type: string, format: date-time }
               settings: { $ref: "#/components/schemas/Settings" }
               revocation_id: { type: string, description: Changes whenever a viewer is revoked }
+              name_release_seconds: { type: integer, description: The Unix time at which another channel of this name was last deleted }
               broadcast_labels:
                 type: array
                 description: The first labels of the last 3 broadcasts during or after which the labels changed

@@ -195,18 +195,31 @@ func TestPrivateReachesACutOffEdgeAlthoughControlNodesHaveNoKeys(t *testing.T) {
 	harness.WaitForAnswer(t, edge.URL+signAsBackend(t, readChannelID(t, cluster))+paths[1], http.StatusOK, "")
 }
 
-func TestKnownIssueTokenWithoutAChannelIDPlaysALaterChannel(t *testing.T) {
+func TestTokenWithoutAChannelIDPlaysNoLaterChannel(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithKeys(t, func(string) bool { return true })
+	signPrefix := func(claims jwt.MapClaims) string {
+		claims["sub"], claims["exp"] = "shop", time.Now().Add(3*time.Hour).Unix()
+		signed, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(playbackKey))
+		require.NoError(t, err)
+		return "/t/" + signed
+	}
 	harness.RunChannelCommand(t, cluster, "create", "shop")
-	signed, err := jwt.NewWithClaims(jwt.SigningMethodHS256, jwt.MapClaims{"sub": "shop", "exp": time.Now().Add(time.Hour).Unix()}).SignedString([]byte(playbackKey))
-	require.NoError(t, err)
+	edgeURL, path := cluster.FindNode("edge-1").URL, "/live/shop/240p.m3u8"
+	earlierPrefixes := []string{signPrefix(jwt.MapClaims{}), signPrefix(jwt.MapClaims{"iat": time.Now().Unix()})}
+	for _, prefix := range earlierPrefixes {
+		harness.WaitForAnswer(t, edgeURL+prefix+"/live/shop/authorize", http.StatusNoContent, "")
+	}
 	harness.RunChannelCommand(t, cluster, "delete", "shop")
 	harness.StartHost(t, cluster, "shop")
-	edgeURL, path := cluster.FindNode("edge-1").URL, "/live/shop/240p.m3u8"
-	harness.WaitForAnswer(t, edgeURL+signAsBackend(t, readChannelID(t, cluster))+path, http.StatusOK, "")
-	statusCode, _ := harness.FetchURL(t, edgeURL+"/t/"+signed+path)
-	harness.ExpectKnownIssue(t, "SECURITY-601", harness.DescribeViolation(statusCode == http.StatusOK, "the deleted channel's token plays its successor"))
+	for _, prefix := range []string{signAsBackend(t, readChannelID(t, cluster)), signPrefix(jwt.MapClaims{"iat": time.Now().Add(2 * time.Hour).Unix()})} {
+		harness.WaitForAnswer(t, edgeURL+prefix+path, http.StatusOK, "")
+		harness.WaitForAnswer(t, cluster.PlaybackURL+prefix+"/live/shop/index.m3u8", http.StatusOK, "")
+	}
+	for _, prefix := range earlierPrefixes {
+		assertStatus(t, edgeURL+prefix+path, http.StatusForbidden)
+		assertStatus(t, cluster.PlaybackURL+prefix+"/live/shop/index.m3u8", http.StatusForbidden)
+	}
 }
 
 func TestKnownIssueIdleEdgeLacksTheFinalPlaylistOfADeletedChannel(t *testing.T) {

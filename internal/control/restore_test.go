@@ -279,3 +279,23 @@ func TestRestoreRevivesNoKeyThatWasRevokedSinceARecovery(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueRecoveryForgetsAReleasedName(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		original, recovered, ctx := newFixture(t), newFixture(t), t.Context()
+		_, err := original.client.ProvisionChannel(ctx, "shop", "")
+		require.NoError(t, err)
+		require.NoError(t, original.client.DeleteChannel(ctx, "shop"))
+		backup, err := original.client.Backup(ctx)
+		require.NoError(t, err)
+		_, err = recovered.client.RestoreBackup(ctx, backup)
+		require.NoError(t, err)
+		_, err = recovered.client.ProvisionChannel(ctx, "shop", "")
+		require.NoError(t, err)
+		require.Zero(t, recovered.readChannel(t, "shop").NameReleaseSeconds)
+	})
+	if !t.Failed() {
+		t.Skip("expected failure of SECURITY-601: the new channel accepts the deleted one's tokens that have no vaselka_channel")
+	}
+}

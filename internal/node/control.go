@@ -105,6 +105,7 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addTask(api.ReclaimRevocations)
 	channels.GetDeletionTime = api.GetRestrictionTime
 	node.addTask(func(ctx context.Context) { channels.ReclaimDeleted(ctx, api.GetEarliestTime) })
+	node.addTask(func(ctx context.Context) { channels.ReclaimReleasedNames(ctx, api.GetEarliestTime) })
 	node.addTask(api.MergeStoredRetentions)
 	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded)
 	// A revocation waits only for registered nodes, so the cache must have every earlier one.

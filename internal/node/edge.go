@@ -80,7 +80,7 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 func convertCatalogEntry(entry metadata.Entry[metadata.CatalogEntry], absentAt time.Time) edge.CatalogEntry {
 	return edge.CatalogEntry{
 		Exists: entry.Exists(), IsPublic: entry.Value.IsPublic, RequiresToken: entry.Value.RequiresToken, ID: entry.Value.ID, AbsentAt: absentAt,
-		IsTakenDown: entry.Value.IsSuspended, RevocationID: entry.Value.RevocationID, Revision: entry.Revision,
+		IsTakenDown: entry.Value.IsSuspended, RevocationID: entry.Value.RevocationID, Revision: entry.Revision, IsNameReused: entry.Value.NameReleaseSeconds != 0,
 	}
 }
 

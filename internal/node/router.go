@@ -99,6 +99,7 @@ func (n *Node) addCatalog(tokenKeys *token.Keys) metadata.Catalog {
 	n.addCache(catalog)
 	if tokenKeys != nil {
 		tokenKeys.IsPublic, tokenKeys.FindChannelID, tokenKeys.IsViewerRevoked = catalog.IsPublic, catalog.FindID, catalog.IsViewerRevoked
+		tokenKeys.FindNameRelease = catalog.FindNameRelease
 	}
 	return catalog
 }

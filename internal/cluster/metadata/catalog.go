@@ -22,6 +22,8 @@ type CatalogEntry struct {
 	IsSuspended   bool `json:"suspended,omitempty"`
 	// RevocationID is Channel.RevocationID.
 	RevocationID uint64 `json:"revocation_id,string,omitempty"`
+	// NameReleaseSeconds is Channel.NameReleaseSeconds.
+	NameReleaseSeconds int64 `json:"name_release_seconds,omitempty"`
 }
 
 // Catalog has one entry per channel name. It changes in the same transaction as Channels. Its keys below
@@ -76,6 +78,7 @@ func (c Catalog) HasChannel(ctx context.Context, name string) (bool, error) {
 func (c Channel) buildCatalogEntry() CatalogEntry {
 	return CatalogEntry{
 		ID: c.ID, IsPublic: c.Settings.IsPublic, RequiresToken: c.RequiresToken(), IsSuspended: c.Settings.IsSuspended, RevocationID: c.RevocationID,
+		NameReleaseSeconds: c.NameReleaseSeconds,
 	}
 }
 

@@ -42,6 +42,8 @@ type Channel struct {
 	RetentionRevisions RetentionRevisions `json:"retention_revisions,omitzero"`
 	// BroadcastLabels has the labels of recent broadcasts that Settings no longer has.
 	BroadcastLabels BroadcastLabels `json:"broadcast_labels,omitempty"`
+	// NameReleaseSeconds is the Unix time at which a channel with this name and another ID was last deleted, or 0.
+	NameReleaseSeconds int64 `json:"name_release_seconds,omitempty"`
 	// Origin is nil unless a restore has created the channel from a backup of another history.
 	Origin *BackupOrigin `json:"origin,omitempty"`
 }
@@ -102,9 +104,10 @@ type Channels struct {
 	// GetDeletionTime dates a DeletedChannel. It may be replaced before any use.
 	GetDeletionTime func() time.Time
 	// tombstones has a key for each name that has been deleted lately.
-	tombstones *Table[struct{}]
-	deleted    *Table[DeletedChannel]
-	catalog    Catalog
+	tombstones    *Table[struct{}]
+	deleted       *Table[DeletedChannel]
+	catalog       Catalog
+	releasedNames *Table[releasedName]
 	// replacedLabels has the earlier labels that undelivered events may need.
 	replacedLabels *Table[Labels]
 	// readLimiter bounds the etcd reads that encoders with wrong keys can cause.
@@ -117,7 +120,8 @@ func NewChannels(client *Client) *Channels {
 	return &Channels{
 		Table: NewTable[Channel](client, "channels"), tombstones: NewTable[struct{}](client, "deleted-channels"),
 		deleted: NewTable[DeletedChannel](client, "last-channel-states"), catalog: NewCatalog(client), readLimiter: rate.NewLimiter(50, 500),
-		replacedLabels: NewTable[Labels](client, replacedLabelsTableName), GetDeletionTime: time.Now,
+		replacedLabels: NewTable[Labels](client, replacedLabelsTableName), releasedNames: NewTable[releasedName](client, "released-names"),
+		GetDeletionTime: time.Now,
 	}
 }
 
@@ -171,6 +175,11 @@ func (c *Channels) createChannel(ctx context.Context, name string, channel Chann
 	if err != nil {
 		return false, err
 	}
+	released, err := c.releasedNames.Get(ctx, name)
+	if err != nil {
+		return false, err
+	}
+	channel = released.Value.markReuse(channel)
 	catalogWrite, err := c.catalog.BuildPut(name, channel.buildCatalogEntry())
 	if err != nil {
 		return false, err
@@ -218,7 +227,12 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 		if origin := entry.Value.Origin; origin != nil && entry.Revision != createRevision {
 			origin.IsChanged = true
 		}
-		lastState, err := c.deleted.BuildPut(formatChannelID(entry.Value.ID), DeletedChannel{Channel: entry.Value, DeletedAt: c.GetDeletionTime().UTC()})
+		deletionTime := c.GetDeletionTime().UTC()
+		release, err := c.releasedNames.BuildPut(name, releasedName{entry.Value.ID, deletionTime.Unix(), entry.Value.NameReleaseSeconds})
+		if err != nil {
+			return true, err
+		}
+		lastState, err := c.deleted.BuildPut(formatChannelID(entry.Value.ID), DeletedChannel{Channel: entry.Value, DeletedAt: deletionTime})
 		if err != nil {
 			return true, err
 		}
@@ -226,7 +240,7 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 		if err != nil {
 			return true, err
 		}
-		if isAbsent, err := c.CompareAndDelete(ctx, name, entry.Revision, tombstone, lastState, lastLabels, c.catalog.BuildDeletion(name)); isAbsent || err != nil {
+		if isAbsent, err := c.CompareAndDelete(ctx, name, entry.Revision, tombstone, release, lastState, lastLabels, c.catalog.BuildDeletion(name)); isAbsent || err != nil {
 			return true, err
 		}
 	}

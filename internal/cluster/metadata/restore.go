@@ -120,6 +120,7 @@ type restoreState struct {
 	// lastForgottenTime is that of the last deletion that deleted lacks.
 	lastForgottenTime time.Time
 	revokedViewers    []RevokedViewer
+	releasedNames     map[string]releasedName
 }
 
 // readRestoreState reads the tombstones first, so that a creation or deletion which a later read misses fails a batch's conditions.
@@ -138,6 +139,9 @@ func (c *Channels) readRestoreState(ctx context.Context) (state restoreState, er
 		return state, err
 	}
 	if state.revokedViewers, err = c.ListRevokedViewers(ctx, 0); err != nil {
+		return state, err
+	}
+	if state.releasedNames, err = c.listReleasedNames(ctx); err != nil {
 		return state, err
 	}
 	forgotten, err := c.deleted.ReadFloor(ctx)
@@ -184,7 +188,7 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 			channel.RevocationID = GenerateRevocationID()
 		}
 		channel.EnforcesTokens = channel.EnforcesTokens || backup.EnforcesTokens
-		missing = append(missing, &restoredChannel{name: name, channel: channel})
+		missing = append(missing, &restoredChannel{name: name, channel: s.releasedNames[name].markReuse(channel)})
 	}
 	slices.Sort(existingNames)
 	slices.Sort(renamedNames)

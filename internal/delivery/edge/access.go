@@ -29,6 +29,8 @@ type CatalogEntry struct {
 	RequiresToken bool
 	// IsTakenDown reports that a moderator has suspended the channel.
 	IsTakenDown bool
+	// IsNameReused reports that a deleted channel had the name.
+	IsNameReused bool
 	// RevocationID changes whenever one of the channel's viewers is revoked.
 	RevocationID uint64
 	// ID is 0 if it is not known.
@@ -148,6 +150,8 @@ func (l *waitList) checkGrant(granted requestGrant, current *snapshot, now time.
 		return frontend.NoPlaybackKeysResponse
 	case isOtherChannel(granted.channelID, cmp.Or(l.access.ID, current.ChannelID)):
 		return unconfirmedResponse
+	case granted.channelID == 0 && !granted.tokenExpiry.IsZero() && l.access.IsNameReused:
+		return unconfirmedResponse // The token was verified before the catalog had the channel.
 	case !now.After(granted.tokenExpiry):
 		return nil
 	case !l.access.Exists && l.access.AbsentAt.IsZero() && !l.channel.config.isTokenRequiredByWriter(&current.View):

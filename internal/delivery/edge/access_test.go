@@ -252,3 +252,16 @@ func TestRestrictionThatMayHaveBeenLiftedIsNoFinalRefusal(t *testing.T) {
 		require.Equal(f, http.StatusForbidden, f.get(ann+"x"+listedPartPath).response().Status(), "a page must still renew an invalid token")
 	})
 }
+
+func TestTokenThatPrecedesTheCatalogDoesNotPlayAReusedName(t *testing.T) {
+	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, _ string) {
+		signed, err := f.edge.tokenKeys.Sign("shoes", time.Now().Add(time.Minute))
+		require.NoError(f, err)
+		*entry = CatalogEntry{AbsentAt: time.Now()}
+		held := f.get(token.FormatPathPrefix(signed) + mediaPath + "107.2.m4s")
+		*entry = CatalogEntry{Exists: true, ID: 2, IsNameReused: true}
+		f.update(func(view *fanout.View) { view.ChannelID = 2 })
+		f.publishParts(1)
+		f.requireResponse(held, unconfirmedResponse)
+	})
+}

@@ -59,9 +59,13 @@ type grant struct {
 	isModerator         bool
 }
 
-// isRevokedBy reports that entry belongs to another channel than the grant, or has been made private.
+// isRevokedBy reports that entry belongs to another channel than the grant, or has been made private. A grant for no known
+// channel lasts only while the name is known to be unused.
 func (g *grant) isRevokedBy(entry CatalogEntry) bool {
-	return entry.Exists && (entry.ID != g.channelID || !entry.IsPublic && g.tokenExpiry.IsZero())
+	if !entry.Exists {
+		return g.channelID == 0 && entry.AbsentAt.IsZero()
+	}
+	return entry.ID != g.channelID || !entry.IsPublic && g.tokenExpiry.IsZero()
 }
 
 // ServeRequest implements httpserver.Session.

@@ -69,6 +69,8 @@ type Keys struct {
 	// FindChannelID, if set, returns the cached ID of a channel, or 0, and whether the cache is current and has reached
 	// minRevision of the etcd with historyID. It must not block.
 	FindChannelID func(channel, historyID string, minRevision int64) (id uint64, isCurrent bool)
+	// FindNameRelease, if set, returns the Unix time at which another channel of a channel's name was last deleted, or 0. It must not block.
+	FindNameRelease func(channel string) (releaseSeconds int64, isKnown bool)
 	// IsViewerRevoked, if set, reports whether the cache has a viewer's revocation for the channel with channelID, or if that
 	// is 0 for the one that has the name. It must not block.
 	IsViewerRevoked func(channel string, channelID uint64, viewerID string) bool
@@ -127,7 +129,7 @@ type Grant struct {
 	Holder
 }
 
-// Sign returns a token that plays any channel of the given name until expiry.
+// Sign returns a token that plays a channel until expiry, unless its name has been reused.
 func (k *Keys) Sign(channel string, expiry time.Time) (string, error) {
 	return k.SignForChannelID(channel, 0, "", 0, expiry)
 }
@@ -190,12 +192,30 @@ func (k *Keys) Verify(token, channel string, now time.Time) (Grant, error) {
 			return Grant{}, ErrAccessUnknown
 		}
 	}
+	if claims.ChannelID == 0 && k.FindNameRelease != nil {
+		if err := k.verifyIssueTime(&claims); err != nil {
+			return Grant{}, err
+		}
+	}
 	if claims.ViewerID != "" {
 		if err := k.verifyViewer(&claims, now); err != nil {
 			return Grant{}, err
 		}
 	}
 	return Grant{token, claims.ExpiresAt.Time, claims.ChannelID, Holder{string(claims.ViewerID), string(claims.Scope)}}, nil
+}
+
+// verifyIssueTime refuses a token without a channel ID that may have been signed for an earlier channel of its name.
+func (k *Keys) verifyIssueTime(claims *playbackClaims) error {
+	releaseSeconds, isKnown := k.FindNameRelease(claims.Subject)
+	if !isKnown {
+		return ErrAccessUnknown
+	}
+	minIssueTime := time.Unix(releaseSeconds, 0).Add(ClockTolerance)
+	if releaseSeconds != 0 && (claims.IssuedAt == nil || !claims.IssuedAt.After(minIssueTime)) {
+		return fmt.Errorf("playback token may be for a deleted channel of the name %q: expected vaselka_channel, or an iat after %d", claims.Subject, minIssueTime.Unix())
+	}
+	return nil
 }
 
 // verifyViewer refuses a viewer who is revoked, or whom no revocation could name or outlast.

@@ -118,3 +118,28 @@ func TestBackendTokenNamesTheChannelID(t *testing.T) {
 		require.ErrorContains(t, verify(malformed), "playback token is invalid")
 	}
 }
+
+func TestTokenWithoutAChannelIDMustFollowTheReleaseOfItsName(t *testing.T) {
+	t.Parallel()
+	keys, err := ParseKeys(newKey)
+	require.NoError(t, err)
+	releaseTime := now
+	verifyClaims := func(claims jwt.MapClaims) error {
+		claims["sub"], claims["exp"] = "shop", releaseTime.Add(48*time.Hour).Unix()
+		signed, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(newKey))
+		require.NoError(t, err)
+		_, err = keys.Verify(signed, "shop", releaseTime.Add(24*time.Hour))
+		return err
+	}
+	keys.FindNameRelease = func(string) (int64, bool) { return 0, true }
+	require.NoError(t, verifyClaims(jwt.MapClaims{}))
+	keys.FindNameRelease = func(string) (int64, bool) { return 0, false }
+	require.ErrorIs(t, verifyClaims(jwt.MapClaims{}), ErrAccessUnknown)
+	require.NoError(t, verifyClaims(jwt.MapClaims{"vaselka_channel": "7"}))
+	keys.FindNameRelease = func(string) (int64, bool) { return releaseTime.Unix(), true }
+	lastRefusedSeconds := releaseTime.Add(ClockTolerance).Unix()
+	require.ErrorContains(t, verifyClaims(jwt.MapClaims{}), "expected vaselka_channel")
+	require.ErrorContains(t, verifyClaims(jwt.MapClaims{"iat": lastRefusedSeconds}), "expected vaselka_channel")
+	require.NoError(t, verifyClaims(jwt.MapClaims{"iat": lastRefusedSeconds + 1}))
+	require.NoError(t, verifyClaims(jwt.MapClaims{"vaselka_channel": "7"}))
+}
