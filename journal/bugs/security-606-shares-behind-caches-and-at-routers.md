@@ -14,7 +14,7 @@ A queue before the router's slots: a newcomer would wait for up to 8 s.
 
 **Cost.** A router makes one more system call for each request for a recording.
 
-**Remains.** An edge's 32 slots for requests that wait for a recording have no shares. The others get 409 with `Retry-After`.
+An edge's 32 slots for requests that wait for a recording had the same fault, so that others got 409. They now use the same limiter (`TestWaitingRequestsOfOneClientYieldToAnother`).
 
 **Tests.** `e2e/delivery/guide_recipes_test.go`, `TestOnlyAVerifyingCacheNamesTheClientOfARecording`, `TestVarnishReadsNoClipAheadOfItsViewer`,
 `TestWaitingReplaysOfOneClientYieldToAnother` and `internal/archive/replay/cancellation_test.go`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,4 +31,27 @@ func TestCanceledRequestDoesNotFailASharedLoad(t *testing.T) {
 	value, err := loadCached(t.Context(), states, "key", func(context.Context) (int, int, error) { return 2, 0, nil })
 	require.NoError(t, err)
 	require.Equal(t, 1, value)
+}
+
+func TestWaitingRequestsOfOneClientYieldToAnother(t *testing.T) {
+	f := startFixture(t, "", newVariedLog(t))
+	recording, err := f.service.readRecording(t.Context(), testID)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	waitForGrowth := func(source byte, results chan<- error) {
+		waiting := new(request)
+		waiting.Client.Source[0] = source
+		_, err := f.service.waitForDate(ctx, recording, waiting, recording.EndDate.Add(time.Second))
+		results <- err
+	}
+	heavyResults, otherResults := make(chan error, maxWaitingLoadCount+1), make(chan error, 1)
+	for range maxWaitingLoadCount + 1 {
+		go waitForGrowth(1, heavyResults)
+	}
+	require.ErrorContains(t, <-heavyResults, "does not reach")
+	go waitForGrowth(2, otherResults)
+	require.ErrorContains(t, <-heavyResults, "does not reach")
+	cancel()
+	require.ErrorIs(t, <-otherResults, context.Canceled)
 }

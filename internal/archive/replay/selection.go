@@ -16,6 +16,8 @@ import (
 const (
 	// maxRecordingDelay is the longest time from a moment to its recording for which a request waits.
 	maxRecordingDelay = 8 * time.Second
+	// maxWaitingLoadCount bounds an edge's requests that wait for a recording. The client with the highest usage yields.
+	maxWaitingLoadCount = maxLoadCount / 4
 	// pollInterval is the time between a node's reads of a recording for which requests wait.
 	pollInterval = 100 * time.Millisecond
 	// maxKeyframeDistance is the number of segments by which a range is extended to start with a keyframe.
@@ -182,16 +184,22 @@ func (s *Service) waitForRecording(
 		return recording, err
 	}
 	// At an edge, a request that waits takes one of its worker's loads. Clients that come from a router have waited there.
-	mayWait := s.waitingCount.Add(1) <= maxLoadCount/4 || request.isAtRouter
-	defer s.waitingCount.Add(-1)
+	slot := context.Background()
+	if !request.isAtRouter {
+		var release func()
+		slot, release = s.waitingSlots.Admit(request.Client)
+		defer release()
+	}
 	for deadline := time.Now().Add(maxRecordingDelay); err == nil && !recording.IsEnded && recording.EndDate.Before(date); {
-		if remaining := date.Sub(recording.EndDate); !mayWait || remaining > maxRecordingDelay || time.Now().After(deadline) {
+		if remaining := date.Sub(recording.EndDate); slot.Err() != nil || remaining > maxRecordingDelay || time.Now().After(deadline) {
 			message := "the recording does not reach " + formatDate(date) + " yet: it ends at " + formatDate(recording.EndDate)
 			retrySeconds := int(min(remaining, maxClipDuration).Seconds()) + 1
 			return nil, refusal{frontend.NewError(http.StatusConflict, message, httpserver.Field{Name: "Retry-After", Value: strconv.Itoa(retrySeconds)})}
 		}
 		select {
 		case <-time.After(pollInterval):
+		case <-slot.Done():
+			continue
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +21,7 @@ import (
 	"vaselka/internal/archive"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
+	"vaselka/internal/transport/clientshare"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -52,8 +52,8 @@ type Service struct {
 	// states holds what can change, and responses what cannot. A response's key has the revision that it depends on.
 	states, responses *cache
 	thumbnails        *thumbnailDecoder
-	// waitingCount is the number of requests that wait for a recording to grow.
-	waitingCount  atomic.Int64
+	// waitingSlots bounds an edge's requests that wait for a recording to grow.
+	waitingSlots  *clientshare.Limiter
 	logger        *slog.Logger
 	errorLogging  rate.Sometimes
 	responseCount *prometheus.CounterVec
@@ -69,8 +69,8 @@ func NewService(config Config) *Service {
 	cacheSize, factory := cmp.Or(config.CacheSize, DefaultCacheSize), promauto.With(config.Registerer)
 	service := &Service{
 		archive: config.Archive, states: newCache(cacheSize/8, stateLifetime), responses: newCache(cacheSize-cacheSize/8, 0),
-		storeOutageTimeout: defaultStoreOutageTimeout,
-		thumbnails:         newThumbnailDecoder(), logger: cmp.Or(config.Logger, slog.Default()), errorLogging: rate.Sometimes{Interval: 10 * time.Second},
+		storeOutageTimeout: defaultStoreOutageTimeout, waitingSlots: clientshare.NewLimiter(maxWaitingLoadCount),
+		thumbnails: newThumbnailDecoder(), logger: cmp.Or(config.Logger, slog.Default()), errorLogging: rate.Sometimes{Interval: 10 * time.Second},
 		responseCount: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "vaselka_replay_responses_total", Help: "Responses to authorized requests for recordings, by status code.",
 		}, []string{"code"}),
