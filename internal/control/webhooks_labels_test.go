@@ -127,13 +127,13 @@ func TestDeletedChannelsLastWebhookKeepsItsLabelsWhenItsIDIsUsedAgain(t *testing
 	})
 }
 
-func TestKnownIssueWebhookHasTheLabelsOfAnotherNameWithItsID(t *testing.T) {
+func TestWebhookLacksTheLabelsOfAnotherNameWithItsID(t *testing.T) {
 	t.Parallel()
 	memnet.RunTest(t, func(t *testing.T) {
 		f := &labelFixture{webhookFixture: newWebhookFixture(t, acceptEveryEvent)}
 		channelID := f.createShop(t, "first")
 		require.NoError(t, f.client.DeleteChannel(t.Context(), "shop"))
-		f.queueEvent(t, channelID, "second") // Expect "first" once this is fixed.
+		f.queueEvent(t, channelID, "first")
 		sender := f.newSender(t, "control-1")
 		sender.Channels = metadata.NewChannels(f.etcd.NewClient(t))
 		successor := metadata.Channel{ID: channelID, Settings: metadata.ChannelSettings{Labels: metadata.Labels{"seller": "second"}}}
@@ -141,13 +141,11 @@ func TestKnownIssueWebhookHasTheLabelsOfAnotherNameWithItsID(t *testing.T) {
 		require.NoError(t, err)
 		_, err = sender.Channels.Delete(t.Context(), "other")
 		require.NoError(t, err)
+		f.queueEvent(t, channelID, "first")
 		metadatatest.RunInBackground(t, sender.Channels.Run)
 		metadatatest.RunInBackground(t, sender.Run)
 		f.requireSellers(t)
 	})
-	if !t.Failed() {
-		t.Skip("expected failure of STATE-603: the event has the last labels of its ID, which another name had")
-	}
 }
 
 func TestWebhookIgnoresACacheThatIsBehindItsRevision(t *testing.T) {

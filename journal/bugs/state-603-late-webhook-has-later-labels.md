@@ -30,6 +30,10 @@ Every 10 s, the elected sender deletes the keys that no undelivered event needs,
 **A regression of the fix,** found by an independent test: a deleted show's `broadcast.ended` follows the deletion, so it took the labels of a successor with the same name and ID. That successor's creation now stores the deleted labels too
 (`TestDeletedChannelsLastWebhookKeepsItsLabelsWhenItsIDIsUsedAgain`).
 
-**Remains.** If the ID goes to another name, which is deleted too, the event has that channel's labels. An expired cue's `cue.ended` is queued 2 s after its end, and has the labels of that time. During an upgrade, a control node of an earlier release stores no replaced labels, so an event that waits across its change has the later ones.
+If the ID went to another name, which was deleted too, the event had that channel's labels, because a last state is kept by ID. It now has its name, serves only that name's events, and passes its labels on under that name
+(`TestWebhookLacksTheLabelsOfAnotherNameWithItsID`).
+
+**Remains.** An expired cue's `cue.ended` is queued 2 s after its end, and has the labels of that time. Labels are ordered by etcd's revisions, and nothing is written at an expiry, which a late bid can still undo.
+An order would need a write at each planned end, or the comparison of an origin's clock with a control node's. Neither was built. During an upgrade, a control node of an earlier release stores no replaced labels, so an event that waits across its change has the later ones.
 
 **Tests.** `TestLateWebhookHasTheLabelsOfItsRevisionWithoutEtcdHistory` replaces a test that expected the last labels after a compaction. `TestWebhookIgnoresACacheThatIsBehindItsRevision`.

@@ -144,7 +144,7 @@ func (c *Channels) CreateWithUsedID(ctx context.Context, name string, channel Ch
 func formatIDTombstoneKey(id uint64) string { return "id=" + formatChannelID(id) }
 
 // buildIDClauses returns the clauses that let at most one of the transactions succeed that have called checkID concurrently.
-func (c *Channels) buildIDClauses(ctx context.Context, name string, id uint64, checkID func() error) ([]Clause, error) {
+func (c *Channels) buildIDClauses(ctx context.Context, id uint64, checkID func() error) ([]Clause, error) {
 	if checkID == nil {
 		return nil, nil
 	}
@@ -161,7 +161,7 @@ func (c *Channels) buildIDClauses(ctx context.Context, name string, id uint64, c
 		return nil, err
 	}
 	clauses, outdatedErr := c.buildOutdatedPuts(deleted)
-	labelWrites, labelErr := c.buildDeletedLabelsPuts(name, deleted)
+	labelWrites, labelErr := c.buildDeletedLabelsPuts(deleted)
 	write, err := c.tombstones.BuildPut(key, struct{}{})
 	return append(slices.Concat(clauses, labelWrites), c.tombstones.BuildCondition(key, tombstone.Revision), write), errors.Join(outdatedErr, labelErr, err)
 }
@@ -184,7 +184,7 @@ func (c *Channels) createChannel(ctx context.Context, name string, channel Chann
 	if err != nil {
 		return false, err
 	}
-	idClauses, err := c.buildIDClauses(ctx, name, channel.ID, checkID)
+	idClauses, err := c.buildIDClauses(ctx, channel.ID, checkID)
 	if err != nil {
 		return false, err
 	}
@@ -232,7 +232,7 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 		if err != nil {
 			return true, err
 		}
-		lastState, err := c.deleted.BuildPut(formatChannelID(entry.Value.ID), DeletedChannel{Channel: entry.Value, DeletedAt: deletionTime})
+		lastState, err := c.deleted.BuildPut(formatChannelID(entry.Value.ID), DeletedChannel{Channel: entry.Value, Name: name, DeletedAt: deletionTime})
 		if err != nil {
 			return true, err
 		}

@@ -15,6 +15,8 @@ const (
 // DeletedChannel is what a channel was at its deletion. Its key is the channel's ID.
 type DeletedChannel struct {
 	Channel Channel `json:"channel"`
+	// Name is empty unless HasState.
+	Name string `json:"name,omitempty"`
 	// DeletedAt is zero if only the ID and the suspension are known, from a backup.
 	DeletedAt time.Time `json:"deleted_at,omitzero"`
 	// IsOutdated reports that the ID has been used since, and leaves only it and the suspension in Channel. The next deletion replaces

@@ -18,13 +18,13 @@ func (c *Channels) buildReplacedLabelsPut(previous Entry[Channel]) (Clause, erro
 	return c.replacedLabels.BuildPut(fmt.Sprintf("%s/%d/%d", previous.Key, previous.Value.ID, previous.Revision), previous.Value.Settings.Labels)
 }
 
-// buildDeletedLabelsPuts returns the write, if any, that belongs in the transaction which creates name with the ID of deleted.
+// buildDeletedLabelsPuts returns the write, if any, that belongs in the transaction which creates a channel with the ID of deleted.
 // A deleted channel's last events follow its deletion, so its labels are valid until then.
-func (c *Channels) buildDeletedLabelsPuts(name string, deleted DeletedChannel) ([]Clause, error) {
+func (c *Channels) buildDeletedLabelsPuts(deleted DeletedChannel) ([]Clause, error) {
 	if !deleted.HasState() {
 		return nil, nil
 	}
-	write, err := c.replacedLabels.BuildPut(fmt.Sprintf("%s/%d/deleted-%d", name, deleted.Channel.ID, deleted.DeletedAt.UnixNano()), deleted.Channel.Settings.Labels)
+	write, err := c.replacedLabels.BuildPut(fmt.Sprintf("%s/%d/deleted-%d", deleted.Name, deleted.Channel.ID, deleted.DeletedAt.UnixNano()), deleted.Channel.Settings.Labels)
 	return []Clause{write}, err
 }
 
@@ -57,10 +57,12 @@ func (c *Channels) readReplacedLabels(ctx context.Context, current Entry[Channel
 		if current.Value.ID == id {
 			return current.Value.Settings.Labels, nil
 		}
-		if deleted, err := c.GetDeleted(ctx, id); err != nil || deleted.HasState() || len(keys) == 0 {
+		if deleted, err := c.GetDeleted(ctx, id); err != nil || deleted.Name == current.Key {
 			return deleted.Channel.Settings.Labels, err
+		} else if len(keys) == 0 {
+			return nil, nil
 		}
-		index = len(keys) - 1 // The deletion is older than deletedChannelRetention.
+		index = len(keys) - 1 // The deletion is older than deletedChannelRetention, or another name has had the ID since.
 	}
 	entry, err := replaced.Get(ctx, keys[index])
 	return entry.Value, err
