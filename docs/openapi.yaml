@@ -129,7 +129,7 @@ paths:
       summary: Set attributes of a running cue from the next frame on
       description: >-
         An empty value removes its attribute. 404 if the cue is not running, unless it already has these values. 409 if later updates have
-        set all that it would change (503 if only some), `sequence` does not rise, the cue has run for longer than `duration`, or its text would exceed 2 KiB. 429 as for a start.
+        set all that it would change (503 if only some), `sequence` does not rise (503 if it is too old to be recognized), the cue has run for longer than `duration`, or its text would exceed 2 KiB. 429 as for a start.
       requestBody:
         required: true
         content:

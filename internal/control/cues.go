@@ -20,14 +20,16 @@ import (
 
 // cueRefusalStatusCodes gives the answer to each refusal of a writer.
 var cueRefusalStatusCodes = map[error]int{
-	packager.ErrCueDateRange:     http.StatusBadRequest,
-	packager.ErrCueConflict:      http.StatusConflict,
-	packager.ErrCueNotRunning:    http.StatusNotFound,
-	packager.ErrTooManyCues:      http.StatusTooManyRequests,
-	packager.ErrCueOrderUnknown:  http.StatusServiceUnavailable,
-	packager.ErrCaptionDateRange: http.StatusBadRequest,
-	packager.ErrCaptionConflict:  http.StatusConflict,
-	packager.ErrTooManyCaptions:  http.StatusTooManyRequests,
+	packager.ErrCueDateRange:      http.StatusBadRequest,
+	packager.ErrCueConflict:       http.StatusConflict,
+	packager.ErrCueNotRunning:     http.StatusNotFound,
+	packager.ErrTooManyCues:       http.StatusTooManyRequests,
+	packager.ErrCueOrderUnknown:   http.StatusServiceUnavailable,
+	packager.ErrCueOutcomeUnknown: http.StatusServiceUnavailable,
+	packager.ErrCueChangeDelayed:  http.StatusServiceUnavailable,
+	packager.ErrCaptionDateRange:  http.StatusBadRequest,
+	packager.ErrCaptionConflict:   http.StatusConflict,
+	packager.ErrTooManyCaptions:   http.StatusTooManyRequests,
 }
 
 // convertWriterRefusal gives a writer's refusal its status code, and returns any other error as it is.

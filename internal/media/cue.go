@@ -60,12 +60,30 @@ type CueTracking struct {
 	RequestIDs          []uint64 `json:"request_ids,omitempty"`
 	// Sequence is the highest that a client has given an update of the cue. Only the newest revision has it.
 	Sequence uint64 `json:"sequence,string,omitempty"`
+	// SequenceSteps has the amount by which each of the newest RequestIDs has raised Sequence, oldest first.
+	SequenceSteps []uint64 `json:"sequence_steps,omitempty"`
 	// IsUnlisted reports a superseded revision that this one record carries for events and the history, and no playlist lists.
 	IsUnlisted bool `json:"unlisted,omitempty"`
 	// HasExpired reports that the cue has run out, and takes no further change. It then has had its last event.
 	HasExpired bool `json:"expired,omitempty"`
 	// SkippedRevisionCount is that of the numbers after this revision's which lost timelines may have used.
 	SkippedRevisionCount int `json:"skipped_revision_count,omitempty"`
+}
+
+// RetainRequests returns the tracking of only the newest requestCount updates.
+func (t CueTracking) RetainRequests(requestCount int) CueTracking {
+	t.RequestIDs = slices.Clip(t.RequestIDs[max(len(t.RequestIDs)-requestCount, 0):])
+	t.SequenceSteps = slices.Clip(t.SequenceSteps[max(len(t.SequenceSteps)-requestCount, 0):])
+	return t
+}
+
+// FindForgottenSequence returns an upper bound on the sequence of each applied update that RequestIDs lacks.
+func (t CueTracking) FindForgottenSequence() uint64 {
+	sequence := t.Sequence
+	for _, step := range t.SequenceSteps {
+		sequence -= min(step, sequence)
+	}
+	return sequence
 }
 
 // CueAttribute is one text attribute of a Cue. Name consists of A-Z, 0-9 and "-".
@@ -182,7 +200,7 @@ func AbridgeCues(cues []Cue) (abridged []Cue) {
 		if cue.Tracking.Sequence != 0 {
 			requestIDCount = min(max(sharedRequestIDCount/sequencedCueCount, minRequestIDCount), maxRequestIDCount)
 		}
-		cue.Tracking.RequestIDs = cue.Tracking.RequestIDs[max(len(cue.Tracking.RequestIDs)-requestIDCount, 0):]
+		cue.Tracking = cue.Tracking.RetainRequests(requestIDCount)
 		abridged = append(abridged, cue)
 	}
 	return abridged

@@ -157,6 +157,7 @@ func (c *Cue) VisitFields(f *codec.Fields) {
 	f.Bool(12, &c.Tracking.HasExpired)
 	codec.Uint(f, 13, &c.Tracking.Sequence)
 	codec.Bounded(f, 15, &c.Tracking.SkippedRevisionCount, math.MaxInt32)
+	f.UintList(16, &c.Tracking.SequenceSteps)
 }
 
 func (a *CueAttribute) visitFields(f *codec.Fields) {

@@ -65,6 +65,7 @@ func (b *broadcast) handleStall(now time.Time) {
 
 // recordClusterDelay is called when the cluster has held the encoder's frames back until now. That makes the host neither away nor late.
 func (b *broadcast) recordClusterDelay(now time.Time) {
+	b.packager.RecordRequestDelay(now)
 	if b.clusterDelayEndTime = now; !b.packager.IsLossMarked() {
 		b.packager.RestartLossTimeout(now)
 	}

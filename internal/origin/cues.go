@@ -30,7 +30,7 @@ const (
 // refusalCauses are the errors that a repeated command would get again. A reply names one by its index.
 var refusalCauses = []error{
 	ErrNotLive, packager.ErrTooManyCues, packager.ErrCueConflict, packager.ErrCueNotRunning, packager.ErrCueDateRange, packager.ErrCueOrderUnknown,
-	packager.ErrTooManyCaptions, packager.ErrCaptionDateRange, packager.ErrCaptionConflict,
+	packager.ErrTooManyCaptions, packager.ErrCaptionDateRange, packager.ErrCaptionConflict, packager.ErrCueOutcomeUnknown, packager.ErrCueChangeDelayed,
 }
 
 // CueRequest is a request to a channel's writer.
@@ -111,6 +111,16 @@ func (s *Service) startCueRequest(request CueRequest, arrival timeRange) (waitFo
 			return CueAnswer{}, err
 		}
 		return broadcast.buildCueAnswer(request, result)
+	}
+}
+
+// recordRequestDelay reports that a control node which has used a channel has lost its connection.
+func (s *Service) recordRequestDelay(channelName string) {
+	if broadcast := s.findBroadcast(channelName); broadcast != nil {
+		_ = broadcast.call(func() error { // The successor of a stopped writer awaits requests anyway.
+			broadcast.packager.RecordRequestDelay(broadcast.time())
+			return nil
+		})
 	}
 }
 

@@ -26,7 +26,9 @@ var errClockUnknown = errors.New("the control node has not answered a probe of i
 // that is out of order. See journal/order-of-updates.md.
 type cueSequencer struct {
 	startRequest func(CueRequest, timeRange) (waitForAnswer func() (CueAnswer, error))
-	clock        monotonicClock
+	// reportLostClient is called for each channel that a closed connection has used within channelUseTimeout.
+	reportLostClient func(channel string)
+	clock            monotonicClock
 
 	mutex   sync.Mutex
 	clients map[*cueClientState]bool
@@ -67,8 +69,10 @@ func (c heldCall) findArrival() timeRange {
 	return timeRange{epoch.earliest.Add(arrival.Earliest), epoch.latest.Add(arrival.Latest)}
 }
 
-func newCueSequencer(startRequest func(CueRequest, timeRange) func() (CueAnswer, error)) *cueSequencer {
-	return &cueSequencer{startRequest: startRequest, clock: newMonotonicClock(), clients: map[*cueClientState]bool{}, queues: map[string]*cueQueue{}}
+func newCueSequencer(startRequest func(CueRequest, timeRange) func() (CueAnswer, error), reportLostClient func(string)) *cueSequencer {
+	return &cueSequencer{
+		startRequest: startRequest, reportLostClient: reportLostClient, clock: newMonotonicClock(), clients: map[*cueClientState]bool{}, queues: map[string]*cueQueue{},
+	}
 }
 
 func (s *cueSequencer) serveConnection(conn *wire.Conn) {
@@ -161,6 +165,7 @@ func (s *cueSequencer) removeClient(client *cueClientState) {
 	delete(s.clients, client)
 	for channel := range client.channels {
 		s.signalQueue(channel)
+		go s.reportLostClient(channel)
 	}
 }
 

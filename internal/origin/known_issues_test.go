@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -30,4 +31,20 @@ func TestKnownIssueNewTimelineDoesNotResumeARunningCaption(t *testing.T) {
 		require.Empty(t, media.ListDisplayedCaptions(records...), "if the caption is resumed, make this test assert that")
 	})
 	t.Skip("expected failure of LOSS-602: the new timeline lacks the rest of a confirmed caption")
+}
+
+func TestKnownIssueFirstBidThroughAFarControlNodeIsOvertaken(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		channel, nodes := startAuction(t)
+		farNode := channel.startDistantControlNode(200 * time.Millisecond)
+		time.Sleep(35 * time.Second) // Its connection closes.
+		statusCodes := make(chan int)
+		go func() { statusCodes <- farNode.sendBid(1) }()
+		time.Sleep(bidInterval)
+		require.Equal(t, http.StatusOK, nodes[0].sendBid(2))
+		require.Equal(t, http.StatusConflict, <-statusCodes, "if both bids take effect, make this test assert that")
+		require.Equal(t, [][]int{{2}}, channel.listPrices())
+	})
+	t.Skip("expected failure of STATE-601: the earlier bid is refused")
 }

@@ -72,7 +72,7 @@ func (s *Service) RegisterServices(peerServer *wire.Server) {
 	native.RegisterServices(peerServer, s)
 	peerServer.Handle(endSequenceService, commandOptions, s.serveEndSequence)
 	peerServer.Handle(commandService, commandOptions, s.serveCommand)
-	peerServer.Handle(cueService, cueOptions, newCueSequencer(s.startCueRequest).serveConnection)
+	peerServer.Handle(cueService, cueOptions, newCueSequencer(s.startCueRequest, s.recordRequestDelay).serveConnection)
 }
 
 // Drain refuses new encoders and disconnects those that it forwards. The others move when replication.Service.Drain,

@@ -33,4 +33,5 @@ func (b *broadcast) handleSuspension(now time.Time) {
 	}
 	b.logger.Info("broadcast resumed")
 	b.packager.RestartLossTimeout(now)
+	b.packager.RecordRequestDelay(now)
 }

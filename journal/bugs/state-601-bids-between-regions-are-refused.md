@@ -16,3 +16,11 @@ Causality alone cannot order two arrivals in different regions that are less tha
 which about doubles its share of etcd's history.
 
 `TestDelayedUpdateKeepsWhatALaterRequestHasSet` now expects 503 in place of 409 for its update, which is overtaken in part.
+
+## What remains
+
+**A first bid is overtaken** (`TestKnownIssueFirstBidThroughAFarControlNodeIsOvertaken`). It gets 409 and has no effect, and the lot has the price that it would have had. To apply it, the writer must hold each near
+bid until every control node has said that it has no earlier one, whether or not that node is in use. That adds the farthest one-way delay to every bid of every lot, and up to 500 ms whenever one falls silent, so it was not built.
+
+**Bids without a `sequence` are misordered** by a wrong clock on an asymmetric path. No fix exists. Shift one node's clock by *d*, and move *d* of delay from one direction of its link to the other: every message
+then carries the same readings as before, but that node's arrivals have moved by *d* against the others'. The only safe alternative is to refuse all bids within a round trip of each other, which refused a third of them.

@@ -20,6 +20,10 @@ var (
 	// ErrCueOrderUnknown does not recur for a new request. It also refuses an update that later ones have overtaken only in part,
 	// or whose order relative to the cue's planned end is unknown.
 	ErrCueOrderUnknown = errors.New("the order of two updates is unknown")
+	// ErrCueOutcomeUnknown refuses an update that may repeat one which has taken effect.
+	ErrCueOutcomeUnknown = errors.New("the outcome of an earlier attempt is unknown")
+	// ErrCueChangeDelayed refuses an update that has reached its control node before the cue's end, and the writer after the cue's last event.
+	ErrCueChangeDelayed = errors.New("the cluster has delayed the update beyond the cue's expiry")
 )
 
 const (
@@ -185,10 +189,15 @@ func (l cueList) updateCue(index int, command CueCommand, dates commandDates) (c
 	switch {
 	case slices.Contains(tracking.RequestIDs, command.RequestID):
 		return nil, nil
+	case command.Sequence != 0 && command.Sequence <= tracking.FindForgottenSequence():
+		return nil, fmt.Errorf("%w: sequence is %d, and cue %q, which has reached %d, remembers only the updates above %d; a repetition has no effect",
+			ErrCueOutcomeUnknown, command.Sequence, current.ID, tracking.Sequence, tracking.FindForgottenSequence())
 	case command.Sequence != 0 && command.Sequence <= tracking.Sequence:
 		return nil, fmt.Errorf("%w: sequence is %d, expected above %d, which an update of cue %q has had", ErrCueConflict, command.Sequence, tracking.Sequence, current.ID)
 	case command.Sequence == 0 && slices.Equal(next.Attributes, current.Attributes): // Only a revision takes a sequence to etcd.
 		return nil, nil
+	case tracking.HasExpired && current.IsRunningAt(dates.request):
+		return nil, fmt.Errorf("%w: cue %q ended at %s without it", ErrCueChangeDelayed, current.ID, current.PlannedEndDate().Format(time.RFC3339Nano))
 	case !dates.isInTime(current):
 		return nil, fmt.Errorf("%w: cue %q ended at %s", ErrCueNotRunning, current.ID, current.EffectiveEndDate().Format(time.RFC3339Nano))
 	case dates.mayBeLate(current):
@@ -205,7 +214,11 @@ func (l cueList) updateCue(index int, command CueCommand, dates commandDates) (c
 		tracking.FirstAttributesHash = hashAttributes(current.Attributes)
 	}
 	if command.RequestID != 0 {
-		tracking.RequestIDs = append(slices.Clip(tracking.RequestIDs[max(len(tracking.RequestIDs)+1-maxRequestIDCount, 0):]), command.RequestID)
+		tracking = tracking.RetainRequests(maxRequestIDCount - 1)
+		tracking.RequestIDs = append(tracking.RequestIDs, command.RequestID)
+		if sequence := max(tracking.Sequence, command.Sequence); sequence != 0 {
+			tracking.SequenceSteps = append(tracking.SequenceSteps, sequence-tracking.Sequence)
+		}
 	}
 	tracking.Sequence = max(tracking.Sequence, command.Sequence)
 	ended := l.endCue(index, media.CueUpdated, dates)

@@ -71,7 +71,7 @@ func (l cueList) markExpired(recordDate time.Time) cueList {
 			l[index].Tracking.HasExpired = cue.Tracking.HasExpired || hasExpired
 		}
 		if hasOldIDs {
-			l[index].Tracking.RequestIDs = cue.Tracking.RequestIDs[len(cue.Tracking.RequestIDs)-maxRequestIDCount/4:]
+			l[index].Tracking = l[index].Tracking.RetainRequests(maxRequestIDCount / 4)
 		}
 	}
 	return l

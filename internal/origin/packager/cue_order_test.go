@@ -150,7 +150,8 @@ func TestEndAfterThePlannedOneLeavesTheCueExpired(t *testing.T) {
 		require.Empty(t, decideCommand(t, s, sellOut).Cues[0].EndReason)
 		timely := buildUpdate("DURATION=1h")
 		timely.RequestAge = delay
-		require.ErrorIs(t, decideCommand(t, s, timely).Err, packager.ErrCueNotRunning)
+		require.ErrorIs(t, decideCommand(t, s, timely).Err, packager.ErrCueChangeDelayed)
+		require.ErrorIs(t, decideCommand(t, s, buildUpdate("DURATION=1h")).Err, packager.ErrCueNotRunning)
 		require.Equal(t, []string{"cue.started 1", "cue.ended expired 1"}, listCueEvents(s))
 	}
 }
@@ -240,4 +241,40 @@ func TestNewTimelineKnowsTheSequencedUpdatesOfFiveSeconds(t *testing.T) {
 	requestIDs := abridged[len(abridged)-1].Tracking.RequestIDs
 	require.Contains(t, requestIDs, buildSequencedBid(200-125).RequestID)
 	require.Len(t, requestIDs, 128)
+}
+
+func TestRepeatedBidGetsAConflictOnlyIfItIsKnownToHaveHadNoEffect(t *testing.T) {
+	for _, step := range []int{2, 1_000_000} {
+		for _, startsTimeline := range []bool{false, true} {
+			s := startSimulatorWithCue(t, "DURATION=1h", "PRICE=1")
+			const bidCount = 240
+			for index := 1; index <= bidCount; index++ {
+				require.NoError(t, decideCommand(t, s, buildSequencedBid(index*step)).Err)
+			}
+			knownCount := 232
+			if startsTimeline {
+				knownCount = 128
+				s.lastRecord().Cues = media.AbridgeCues(s.lastRecord().Cues)
+			}
+			s.takeOver()
+			for index := 1; index <= bidCount; index++ {
+				appliedErr, overtakenErr := error(nil), packager.ErrCueConflict
+				if index <= bidCount-knownCount {
+					appliedErr, overtakenErr = packager.ErrCueOutcomeUnknown, packager.ErrCueOutcomeUnknown
+				}
+				overtaken, err := s.packager.AddCueCommand(buildSequencedBid(index*step-1), s.now)
+				require.NoError(t, err)
+				require.ErrorIs(t, decideCommand(t, s, buildSequencedBid(index*step)).Err, appliedErr, "bid %d", index)
+				require.ErrorIs(t, overtaken.Err, overtakenErr, "bid %d", index)
+			}
+		}
+	}
+}
+
+func TestKnownIssueBidThatIsRepeatedLongAfterTheLotGetsNotFound(t *testing.T) {
+	s := startSimulatorWithCue(t, "DURATION=3", "PRICE=1")
+	require.NoError(t, decideCommand(t, s, buildSequencedBid(2)).Err)
+	s.runFor(5*time.Second + media.Retention)
+	require.ErrorIs(t, decideCommand(t, s, buildSequencedBid(2)).Err, packager.ErrCueNotRunning, "if the repetition succeeds, make this test assert that")
+	t.Skip("expected failure of STATE-602: the repetition of a bid that has taken effect gets 404")
 }

@@ -18,9 +18,11 @@ const (
 	maxMarkOffset = 60 * media.Timescale
 	// maxDateLead exceeds the time by which the date of a record's end can be ahead of the present.
 	maxDateLead = 2 * time.Second
-	// expiryDelay is how long after its planned end a cue awaits the requests that have arrived before that end. It outlasts a
-	// takeover, and is below the 3 s by which viewers' countdowns trail.
+	// expiryDelay is how long after its planned end a cue awaits the requests that have arrived before that end. It is below the
+	// 3 s by which viewers' countdowns trail.
 	expiryDelay = 2 * time.Second
+	// faultExpiryDelay replaces it for that long after a fault. A control node gives a request up after that time.
+	faultExpiryDelay = 5 * time.Second
 )
 
 // CueResult is the outcome of a CueCommand. The Packager fills it in when it emits the next record.
@@ -170,7 +172,7 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 		cues = cues.selectListed(previous)
 	}
 	if header.Kind != media.KindEnd {
-		return cues.markExpired(commandDate.Add(-expiryDelay))
+		return cues.markExpired(commandDate.Add(-p.selectExpiryDelay(now)))
 	}
 	cues = cues.markExpired(commandDate)
 	for index := range cues {
@@ -179,6 +181,16 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 		}
 	}
 	return cues
+}
+
+// RecordRequestDelay reports that a fault may have kept control nodes' requests from the packager until now.
+func (p *Packager) RecordRequestDelay(now time.Time) { p.requestDelayEndTime = now }
+
+func (p *Packager) selectExpiryDelay(now time.Time) time.Duration {
+	if now.Sub(p.requestDelayEndTime) < faultExpiryDelay {
+		return faultExpiryDelay
+	}
+	return expiryDelay
 }
 
 // selectStartDate returns the date at which a pending cue without a StartDate starts, if the record of header adds it.

@@ -92,6 +92,8 @@ type Packager struct {
 	gapCount int
 	// lossDeadline is the time at which the next gap is due. It is meaningful once the broadcast has started.
 	lossDeadline time.Time
+	// requestDelayEndTime is the argument of the last RecordRequestDelay, or zero.
+	requestDelayEndTime time.Time
 	// unlistedDuration is the video that has arrived for the next part since the newest record, in ticks.
 	unlistedDuration int64
 	recentCues       CueHistory
@@ -114,6 +116,9 @@ func New(config Config, now time.Time) (*Packager, error) {
 	p := &Packager{config: config, last: config.Last, limits: newLimits(cmp.Or(config.MaxBitrate, DefaultMaxBitrate))}
 	p.startTime = now
 	p.RestartLossTimeout(now)
+	if p.HasStarted() {
+		p.RecordRequestDelay(now)
+	}
 	if config.Last != nil {
 		if err := p.decodeState(config.Last.ResumeState); err != nil {
 			return nil, fmt.Errorf("resume after record %v: %w", config.Last.Position, err)
