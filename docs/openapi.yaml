@@ -960,6 +960,7 @@ components:
           additionalProperties: { type: array, items: { type: string } }
         revoked_certificates: { type: array, items: { $ref: "#/components/schemas/RevokedCertificate" } }
         history_id: { type: string, description: "Identifies the etcd cluster, until a recovery" }
+        revision: { type: integer, description: "That of etcd, after which a recovery takes the restrictions from the archive" }
         node_roles:
           type: object
           description: The control nodes, keyed by name, for which revocations of admin tokens wait after a recovery. A restore ignores other roles.
@@ -996,6 +997,7 @@ components:
         suspended_names: { type: array, items: { type: string }, description: "Restored channels that were, or may have been, suspended after the backup" }
         drained_regions: { type: array, items: { type: string }, description: Regions that a recovery has left drained }
         skipped_revocation_count: { type: integer, description: "Revoked certificates of another CA, which were not restored" }
+        access_log_error: { type: string, description: Why the archive has not supplied all suspensions and revocations that followed the backup }
         missing_outputs: { type: array, items: { $ref: "#/components/schemas/OmittedOutput" }, description: Outputs of the backup that must be added again }
     OmittedOutput:
       type: object

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"vaselka/e2e/harness"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/node/launcher"
 )
 
@@ -232,4 +234,28 @@ func TestKnownIssueIdleEdgeLacksTheFinalPlaylistOfADeletedChannel(t *testing.T) 
 	time.Sleep(4 * time.Second)
 	statusCode, _ := harness.FetchURL(t, cluster.FindNode("edge-2").URL+path)
 	harness.ExpectKnownIssue(t, "STATE-607", harness.DescribeViolation(statusCode == http.StatusNotFound, "an edge without a viewer answers 404, not an ended playlist"))
+}
+
+func TestRecoveryKeepsALaterTakedown(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{
+		NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3, topology.RoleRelay: 0, topology.RoleArchiver: 1},
+	})
+	harness.RunChannelCommand(t, cluster, "create", "shop")
+	backupPath := harness.WriteTemporaryFile(t, "backup", harness.RunChannelCommand(t, cluster, "backup"))
+	harness.RunChannelCommand(t, cluster, "set", "shop", "--suspended")
+	harness.WaitUntil(t, "the store has the takedown", func() bool {
+		paths, _ := filepath.Glob(strings.TrimPrefix(cluster.ArchiveURL, "file://") + "/v1/access-log/[0-9a-f]*")
+		return len(paths) > 0
+	})
+	nodes := append(cluster.ListNodes(topology.RoleControl), cluster.ListNodes(topology.RoleOrigin)...)
+	for _, node := range nodes {
+		node.Kill()
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+	}
+	harness.StartAndWaitUntilHealthy(t, nodes...)
+	output := harness.RunChannelCommand(t, cluster, "restore", backupPath)
+	require.Contains(t, output, "shop is suspended")
+	require.NotContains(t, output, "could not be read")
+	harness.WaitForAnswer(t, cluster.PlaybackURL+"/live/shop/index.m3u8", http.StatusForbidden, frontend.ReasonChannelSuspended)
 }

@@ -43,7 +43,7 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	if err != nil {
 		return admin.Backup{}, err
 	}
-	backup := admin.Backup{Version: backupVersion, Channels: make(map[string]metadata.Channel, len(entries))}
+	backup := admin.Backup{Version: backupVersion, Revision: revision, Channels: make(map[string]metadata.Channel, len(entries))}
 	for _, entry := range entries {
 		entry.Value.Origin = nil
 		backup.Channels[entry.Key] = entry.Value
@@ -145,6 +145,11 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 			return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: revoked_admin_tokens has %.80q, expected a token's name", name)
 		}
 	}
+	if err := metadata.NewStoreIdentities(a.Channels.GetClient()).Restore(request.Context(), backup.StoreIdentities); err != nil {
+		return admin.RestoreResult{}, err
+	}
+	laterChanges, accessLogErr := a.readLaterAccessChanges(request.Context(), backup)
+	addLaterRevocations(&backup, laterChanges)
 	for name, stored := range tokens {
 		if err := a.restoreToken(request.Context(), name, stored, backup); err != nil {
 			return admin.RestoreResult{}, err
@@ -160,9 +165,6 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	if err := a.restoreSequenceLimit(request.Context(), backup); err != nil {
 		return admin.RestoreResult{}, err
 	}
-	if err := metadata.NewStoreIdentities(a.Channels.GetClient()).Restore(request.Context(), backup.StoreIdentities); err != nil {
-		return admin.RestoreResult{}, err
-	}
 	if err := a.restoreRoster(request.Context(), backup); err != nil {
 		return admin.RestoreResult{}, err
 	}
@@ -170,7 +172,7 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	if err != nil {
 		return admin.RestoreResult{}, err
 	}
-	if err := a.Channels.RestoreSuspendedIDs(request.Context(), suspendedIDs); err != nil {
+	if err := a.Channels.RestoreSuspendedIDs(request.Context(), append(suspendedIDs, listLaterSuspendedIDs(backup, laterChanges)...)); err != nil {
 		return admin.RestoreResult{}, err
 	}
 	if err := a.restoreRevokedViewers(request.Context(), backup); err != nil {
@@ -181,14 +183,18 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 		return admin.RestoreResult{}, err
 	}
 	outcome, err := a.Channels.Restore(request.Context(), metadata.ChannelBackup{
-		Channels: backup.Channels, CreatedAt: backup.CreatedAt, EnforcesTokens: a.TokenKeys != nil,
+		Channels: backup.Channels, CreatedAt: backup.CreatedAt, EnforcesTokens: a.TokenKeys != nil, LaterChanges: laterChanges,
 		IsOfThisHistory: backup.HistoryID != "" && backup.HistoryID == a.Channels.GetHistoryID(),
 	})
-	return admin.RestoreResult{
+	result := admin.RestoreResult{
 		RestoredCount: len(backup.Channels) - len(outcome.ExistingNames) - len(outcome.RenamedNames), ExistingNames: append([]string{}, outcome.ExistingNames...),
 		RenamedNames: outcome.RenamedNames, SuspendedNames: outcome.SuspendedNames, DrainedRegions: drainedRegions, MissingOutputs: missingOutputs,
 		SkippedRevocationCount: skippedRevocationCount,
-	}, err
+	}
+	if accessLogErr != nil {
+		result.AccessLogError = accessLogErr.Error()
+	}
+	return result, err
 }
 
 // restoreClusterSettings applies only to a recovery, because a running cluster has newer settings. It returns the regions that

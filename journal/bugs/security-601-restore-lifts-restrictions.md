@@ -27,7 +27,7 @@ No key's time is compared any more (`TestRestoreRevivesNoKeyThatWasRevokedSinceA
 
 **Cost.** One key per deletion for 7 days, and a tombstone per restored channel for up to 2 minutes. A deletion followed by a restore no longer rolls a channel's settings back.
 
-**Remains.** A recovery into an empty cluster knows only what its backups have (K32).
+A recovery into an empty cluster has [its own fix](security-601-recovery-lifts-later-restrictions.md).
 
 **Tests.** `TestRestoreOfADeletedChannelLiftsNoRestriction`, `TestOlderBackupLiftsNoRestrictionOfANewerOne`, `TestRestoreSkipsAChannelWhoseIDIsInUse`,
 `TestConcurrentRestoresGiveAnIDToOneChannel` and `TestChannelWhoseDeletionIsForgottenReturnsSuspended`.

@@ -31,6 +31,8 @@ type ChannelBackup struct {
 	IsOfThisHistory bool
 	// EnforcesTokens sets that field of each restored channel.
 	EnforcesTokens bool
+	// LaterChanges followed the backup, in this order. The restored channels get their restrictions.
+	LaterChanges []AccessChange
 }
 
 // RestoreOutcome names, in order, the channels that Restore has not simply created.
@@ -158,6 +160,10 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 	for _, viewer := range s.revokedViewers {
 		hasRevokedViewers[viewer.ChannelID] = true
 	}
+	laterChanges := map[uint64][]AccessChange{}
+	for _, change := range backup.LaterChanges {
+		laterChanges[change.ChannelID] = append(laterChanges[change.ChannelID], change)
+	}
 	mayHaveBeenDeleted := backup.IsOfThisHistory || !s.lastForgottenTime.IsZero() && !s.lastForgottenTime.Before(backup.CreatedAt)
 	// If the backup itself has an ID twice, the later channel is the renamed one, and keeps it.
 	for _, name := range slices.SortedFunc(maps.Keys(backup.Channels), func(a, b string) int {
@@ -173,6 +179,7 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 			continue
 		}
 		isIDUsed[channel.ID] = true
+		channel = applyRestrictions(channel, laterChanges[channel.ID])
 		if channel.Origin = nil; !backup.IsOfThisHistory {
 			channel.Origin = newBackupOrigin(channel, backup.CreatedAt)
 		}

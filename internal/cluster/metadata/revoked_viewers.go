@@ -141,9 +141,15 @@ func (c *Channels) RestoreRevokedViewers(ctx context.Context, viewers []RevokedV
 	for _, entry := range entries {
 		expiries[entry.Key] = entry.Value.ExpiresAt
 	}
-	viewers = slices.DeleteFunc(slices.Clone(viewers), func(viewer RevokedViewer) bool {
-		expiry, isRevoked := expiries[formatViewerKey(viewer.ChannelID, viewer.ViewerID)]
-		return isRevoked && !viewer.ExpiresAt.After(expiry)
+	// Of a repeated viewer, only the latest expiry remains, because a transaction cannot write a key twice.
+	viewers = slices.SortedFunc(slices.Values(viewers), func(a, b RevokedViewer) int { return b.ExpiresAt.Compare(a.ExpiresAt) })
+	viewers = slices.DeleteFunc(viewers, func(viewer RevokedViewer) bool {
+		key := formatViewerKey(viewer.ChannelID, viewer.ViewerID)
+		if expiry, isRevoked := expiries[key]; isRevoked && !viewer.ExpiresAt.After(expiry) {
+			return true
+		}
+		expiries[key] = viewer.ExpiresAt
+		return false
 	})
 	for batch := range slices.Chunk(viewers, RevocationBatchSize) {
 		var writes []Clause

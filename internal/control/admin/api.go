@@ -216,6 +216,8 @@ type Backup struct {
 	StoreIdentities map[string]string `json:"store_identities,omitempty"`
 	// HistoryID identifies the etcd cluster. A recovery changes it.
 	HistoryID string `json:"history_id,omitempty"`
+	// Revision is that of etcd at which the channels and the admin tokens were read.
+	Revision int64 `json:"revision,omitempty"`
 	// NodeRoles has, by name, the control nodes, for which revocations of admin tokens wait. After a recovery they are down until they register.
 	NodeRoles map[string]topology.Role `json:"node_roles,omitempty"`
 }
@@ -233,6 +235,8 @@ type RestoreResult struct {
 	DrainedRegions []string `json:"drained_regions,omitempty"`
 	// SkippedRevocationCount counts the revoked certificates that were not restored because another authority has issued them.
 	SkippedRevocationCount int `json:"skipped_revocation_count,omitempty"`
+	// AccessLogError says why the archive has not supplied all suspensions and revocations that followed the backup.
+	AccessLogError string `json:"access_log_error,omitempty"`
 	// MissingOutputs lists those of Backup.OmittedOutputs that their channels lack.
 	MissingOutputs []OmittedOutput `json:"missing_outputs,omitempty"`
 }
