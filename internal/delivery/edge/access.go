@@ -133,13 +133,23 @@ func (e *Edge) confirmRefusal(refusal *httpserver.Response, now time.Time) *http
 	return frontend.StaleCatalogResponse
 }
 
+// confirmWritersRefusal is confirmRefusal for a restriction that only the barrier of current states.
+func (e *Edge) confirmWritersRefusal(refusal *httpserver.Response, current *snapshot, now time.Time) *httpserver.Response {
+	if !e.channels.config.isRecent(current.ConfirmedAt, now, token.RevocationBound) || current.WriterLacksEtcd && e.isCatalogRecent(now) {
+		return unconfirmedResponse
+	}
+	return refusal
+}
+
 // checkGrant returns an error response if granted does not hold for the window of current.
 func (l *waitList) checkGrant(granted requestGrant, current *snapshot, now time.Time) *httpserver.Response {
 	switch {
 	case granted.isShared && isOtherChannel(granted.channelID, current.ChannelID):
 		return unconfirmedResponse
-	case l.access.IsTakenDown || current.IsTakenDown && !isOtherChannel(l.access.ID, current.ChannelID):
+	case l.access.IsTakenDown:
 		return frontend.ChannelSuspendedResponse
+	case current.IsTakenDown && !isOtherChannel(l.access.ID, current.ChannelID):
+		return l.shard.edge.confirmWritersRefusal(frontend.ChannelSuspendedResponse, current, now)
 	case granted.viewer != nil && granted.viewer.isRevoked(l.shard.edge.tokenKeys, l.access.CatalogEntry, current.ChannelID):
 		return frontend.ViewerRevokedResponse
 	case !l.requiresToken(current):
@@ -156,8 +166,8 @@ func (l *waitList) checkGrant(granted requestGrant, current *snapshot, now time.
 		return nil
 	case !l.access.Exists && l.access.AbsentAt.IsZero() && !l.channel.config.isTokenRequiredByWriter(&current.View):
 		return unconfirmedResponse
-	case l.access.IsPublic && current.WriterLacksEtcd && l.shard.edge.isCatalogRecent(now):
-		return unconfirmedResponse // The writer may have missed the change to public.
+	case l.access.IsPublic:
+		return l.shard.edge.confirmWritersRefusal(revokedResponse, current, now)
 	}
 	return revokedResponse
 }

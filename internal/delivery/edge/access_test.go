@@ -265,3 +265,20 @@ func TestTokenThatPrecedesTheCatalogDoesNotPlayAReusedName(t *testing.T) {
 		f.requireResponse(held, unconfirmedResponse)
 	})
 }
+
+func TestRestrictionOfOnlyAStaleBarrierIsNoFinalRefusal(t *testing.T) {
+	for name, restrict := range map[string]func(*fanout.View){
+		"takedown": func(view *fanout.View) { view.IsTakenDown = true },
+		"privacy":  func(view *fanout.View) { view.RequiresToken = true },
+	} {
+		runWithCatalog(t, func(f *fixture, _ *CatalogEntry, _ string) {
+			f.update(restrict)
+			require.Equal(f, http.StatusForbidden, f.getConfirmed(listedPartPath).response().Status(), name)
+			f.advance(token.RevocationBound + httpserver.TickInterval)
+			f.requireResponse(f.get(listedPartPath), unconfirmedResponse)
+			f.update(func(view *fanout.View) { view.WriterLacksEtcd = true })
+			f.confirm()
+			f.requireResponse(f.get(listedPartPath), unconfirmedResponse)
+		})
+	}
+}
