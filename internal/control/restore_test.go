@@ -299,3 +299,27 @@ func TestKnownIssueRecoveryForgetsAReleasedName(t *testing.T) {
 		t.Skip("expected failure of SECURITY-601: the new channel accepts the deleted one's tokens that have no vaselka_channel")
 	}
 }
+
+func TestKnownIssueEarlierBackupRevokesAnotherAuthoritysEdge(t *testing.T) {
+	t.Parallel()
+	openCredentials := func(role topology.Role) *pki.Credentials {
+		directory := t.TempDir()
+		require.NoError(t, pki.WriteDirectory(directory, nil))
+		credentials, err := pki.OpenCredentials(pki.Identity{Role: role}, func() pki.Files { return pki.GetRoleFiles(directory, role) })
+		require.NoError(t, err)
+		return credentials
+	}
+	own, foreignRevocation := openCredentials(topology.RoleControl), pki.NewRevocation(openCredentials(topology.RoleEdge).GetCertificate())
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.Credentials = own
+		_, err := f.client.RestoreBackup(t.Context(), admin.Backup{Version: backupVersion, RevokedCertificates: []pki.Revocation{foreignRevocation}})
+		require.NoError(t, err)
+		revocations, err := f.readRevocations(t.Context())
+		require.NoError(t, err)
+		require.Len(t, revocations, 1)
+	})
+	if !t.Failed() {
+		t.Skip("expected failure of HANG-609: the revocation of another authority's edge applies to this cluster's")
+	}
+}

@@ -364,3 +364,17 @@ func TestConnectionStartsOnceTheTranscoderEncodesItsRung(t *testing.T) {
 		require.Len(t, session.pictures, 2*5)
 	})
 }
+
+func TestKnownIssueRelayAndWriterWithoutEtcdKeepSendingAnOutput(t *testing.T) {
+	runRelay(t, func(r *testRelay) {
+		r.assignOutputs("first")
+		r.broadcastSeconds(2)
+		// The output is deleted now, of which neither node hears.
+		r.changeView(func(view *fanout.View) { r.etcdLossTime, view.WriterLacksEtcd = time.Now(), true })
+		r.broadcastSeconds(30)
+		require.False(t, r.getOnlySession("first").isClosed)
+	})
+	if !t.Failed() {
+		t.Skip("expected failure of SECURITY-603: the relay cannot tell its partition from an outage of etcd")
+	}
+}

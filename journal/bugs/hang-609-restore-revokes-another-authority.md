@@ -11,5 +11,7 @@
 **Rejected.** An issuer in each revocation. While a CA or an intermediate is replaced, revoking a node would no longer revoke its earlier certificates.
 
 **Remains.** An earlier release's backup of another CA, which revokes no control node, is still applied. Those nodes need new certificates.
+No fix exists: that backup has a role, a name and a date, and nothing of its CA. A node that is connected with an older certificate of that name is either another CA's, or the thief for whom the revocation was made, whom the
+empty cluster has let in. The restore sees the same in both cases, and only applying the revocation is safe in both (`TestKnownIssueEarlierBackupRevokesAnotherAuthoritysEdge`).
 
 **Test.** `TestRestoreSkipsTheRevocationsOfAnotherAuthority`. `TestRevocationClosesConnectionsAndARenewalNeedsNoRestart` recovered under a new CA, and now keeps its own.

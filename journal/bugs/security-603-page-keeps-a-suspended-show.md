@@ -27,6 +27,9 @@ A viewer who reaches no server keeps the picture. A token that expires in a paus
 | Paused and replaying pages on a CDN kept the picture | They asked no CDN | They ask the CDN too. Only a 403 with a reason counts, because the CDN's own may mean an expired signature |
 | A paused page kept a deleted channel | An edge answered `authorize` with 204 | It answers 404 `no-such-channel`, except to a cache that verifies tokens, which needs the last playlist |
 
-**Open.** Without a router, a page that knows only a CDN cannot tell a channel that was made private from an expired signature. A live page whose only edge hangs checks only when its playlist request fails, after about 3 s.
+A page that knew only a CDN also kept a channel that was made private, because that 403 had no reason. An edge now gives `token-required` for `authorize` on a CDN's public path, and for nothing else, so playing viewers
+still return to the router (`TestAccessCheckThroughACDNNamesAMissingToken`). The cost: while no router answers, a page with a valid token and a public URL loses its picture too, until one does.
+
+**Open.** A live page whose only edge hangs checks only when its playlist request fails, after about 3 s.
 
 **Tests.** `recording.test.ts`, `access-monitor.test.ts` and `TestAccessCheckReportsADeletedChannel`.

@@ -24,11 +24,11 @@ A node that is cut off from etcd receives the same messages as in an outage of e
 
 ## Open, and not attempted (K34)
 
-Each has a fix, and none is small.
+Each has a fix, and none is small. `TestKnownIssueCertificatesPermitOtherNodesKeys` shows all but the third.
 
 | Exposure | What a fix needs |
 |---|---|
 | `vaselka certificate` without a node issues shared certificates | The guides name their nodes. Refusing the short form would break the released upgrade procedure, and nodes whose names are not known in advance. |
-| Any origin can write any channel's log state | Any origin may take over any channel, so a write would need a proof from the channel's stores. |
-| A role's pods share a Secret | A StatefulSet has one template, so each pod would need a certificate that is issued at its start. |
-| Every relay can read all restream keys | Each output's key would be encrypted for its assigned relay, and again at each reassignment. |
+| Any origin can write any channel's log state | Any origin may take over any channel, so a write would need a proof from the channel's stores. Requiring that an origin names itself as the writer gains nothing: it would take the channel over first. |
+| A role's pods share a Secret | A StatefulSet has one template, so each pod would need a certificate that is issued at its start. Mounting only its own files by `subPathExpr` would end renewals without a restart, because Kubernetes does not update such a mount. |
+| Every relay can read all restream keys | Each output's key would be encrypted for its assigned relay, and again at each reassignment, or be in a table of that relay. Relays of the fifth release watch `outputs/` for the URLs, so it must stay readable through the upgrade from it. |

@@ -143,6 +143,9 @@ func (s *session) authorizeRequest(request *httpserver.Request, target frontend.
 	}
 	if refusal := s.authorize(target.Token, target.Channel, entry, now); refusal != nil {
 		if target.IsReplay || refusal == frontend.ViewerRevokedResponse || !s.shard.edge.wasPublic(target.Channel, entry) {
+			if shared != nil && target.Resource == authorizationName && refusal.Status() == http.StatusForbidden {
+				refusal = frontend.TokenRequiredResponse
+			}
 			return requestGrant{}, refusal
 		}
 		s.grant = grant{expiry: now}

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -264,4 +265,26 @@ func TestCacheIsRefusedMediaLongBeforeItIsDue(t *testing.T) {
 		require.Equal(f, frontend.ReasonNotReady, far.getField(frontend.ReasonHeader))
 		f.requireHeld(near)
 	})
+}
+
+func TestAccessCheckThroughACDNNamesAMissingToken(t *testing.T) {
+	entry := CatalogEntry{Exists: true, RequiresToken: true, ID: testChannelID}
+	runShieldFixture(t, Config{FindChannel: func(string) CatalogEntry { return entry }}, func(f *fixture) {
+		check := f.getThroughCDN(sharedPrefix + "/live/shoes/authorize")
+		require.Equal(f, http.StatusForbidden, check.response().Status())
+		require.Equal(f, frontend.ReasonTokenRequired, check.getField(frontend.ReasonHeader))
+		require.Empty(f, f.getThroughCDN(sharedPlaylist).getField(frontend.ReasonHeader), "a player with a token must return to the router")
+	})
+}
+
+func TestKnownIssueForgedReportsCountAsViewers(t *testing.T) {
+	runShieldFixture(t, Config{}, func(f *fixture) {
+		for nonce := range 100 {
+			f.getThroughCDN(sharedPlaylist + "?_HLS_msn=0&report=0.60000.60000." + strconv.Itoa(nonce))
+		}
+		require.Equal(f, 100, f.reportChannel().ViewerCount)
+	})
+	if !t.Failed() {
+		t.Skip("expected failure of SECURITY-606: 100 reports of one client count as 100 viewers")
+	}
 }

@@ -17,6 +17,12 @@ const (
 	ReasonViewerRevoked    = "viewer-revoked"
 )
 
+// ReasonTokenRequired tells an edge's refusal of an access check on a CDN's public path from the CDN's own 403.
+const ReasonTokenRequired = "token-required"
+
+// TokenRequiredResponse has ReasonTokenRequired.
+var TokenRequiredResponse = NewError(http.StatusForbidden, "the channel is no longer public, and needs a playback token", httpserver.Field{Name: ReasonHeader, Value: ReasonTokenRequired})
+
 // The responses for token.ErrChannelSuspended and token.ErrViewerRevoked.
 var (
 	ChannelSuspendedResponse = NewError(http.StatusForbidden, token.ErrChannelSuspended.Error(), httpserver.Field{Name: ReasonHeader, Value: ReasonChannelSuspended})
