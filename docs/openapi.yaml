@@ -119,6 +119,7 @@ paths:
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/CreateCaptionRequest" } } } }
       responses:
         "201": { description: The committed caption, content: { application/json: { schema: { $ref: "#/components/schemas/Caption" } } } }
+        "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/Caption" } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/cues/{id}:
     parameters:
@@ -774,6 +775,7 @@ components:
         start_date: { type: string, format: date-time }
         end_date: { type: string, format: date-time }
         language: { type: string, description: "`und` until a caption names one" }
+        pending: { type: boolean, description: "Viewers get the caption, but the loss of two stores or of its region can lose it" }
     CreateCueRequest:
       type: object
       required: [id]

@@ -20,6 +20,7 @@ import (
 	"vaselka/e2e/harness"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/media"
 	"vaselka/internal/node/launcher"
 )
 
@@ -186,4 +187,42 @@ func TestEveryConfirmedCaptionIsRecordedOnceThroughACrashOfTheWriter(t *testing.
 		}
 	}
 	assert.ElementsMatch(t, expected, slices.Collect(maps.Values(textsByCue)))
+}
+
+// addCaption makes the records of addRecords display a caption.
+func (s *show) addCaption(text string, duration time.Duration, addRecords func()) {
+	s.next.Ladder = slices.Clone(s.next.Ladder)
+	s.next.Ladder.InheritCaptions(media.Ladder{{CaptionLanguage: "en"}})
+	s.next.Captions = []media.Caption{{ID: 1, Text: text, StartDate: s.next.CaptureDate, Duration: duration, MediaTime: s.next.MediaTime, HasStarted: true}}
+	addRecords()
+	s.next.Captions = nil
+}
+
+func TestStockPlayersShowACaptionFromTheLastAbsence(t *testing.T) {
+	t.Parallel()
+	s := startShow(t)
+	s.addCounter(8, "", 72)
+	s.writeRecords()
+	harness.WaitForAnswer(t, s.formatURL("index.m3u8"), http.StatusOK, "")
+	var pages []browser.Page
+	openPages := func() {
+		for _, player := range subtitlePlayers {
+			pages = append(pages, player.openPage(t, s.formatURL("index.m3u8")))
+			harness.WaitForScript(t, pages[len(pages)-1], "shown.length > 0")
+		}
+	}
+	openPages() // These join the growing replay before its first caption.
+	s.addGaps(1)
+	s.addCaption("Goodbye", 4*time.Second, func() { s.addGaps(4) })
+	s.addGaps(1)
+	s.writeEnd()
+	harness.WaitUntil(t, "the end of the replay", func() bool {
+		_, text := harness.FetchURL(t, s.formatURL("index.m3u8"))
+		return !strings.Contains(text, "keep_numbers")
+	})
+	openPages()
+	for _, page := range pages {
+		runScript(t, page, "video.onended = () => { globalThis.hasEnded = true; video.currentTime = 8; video.play(); }; if (video.ended) video.onended()")
+		harness.WaitForScript(t, page, `globalThis.hasEnded && shown.some(({ text }) => text === "Goodbye")`)
+	}
 }

@@ -51,8 +51,9 @@ func (r *Recording) hasCaption(ctx context.Context, caption media.Caption, isSel
 }
 
 // removeRepeatedCaptions keeps a caption in one timeline, for a segment that is about to be stored. A new timeline shows it again if
-// neither etcd nor a loaded record had its start.
+// neither etcd nor a loaded record had its start, and otherwise resumes it. The start has the whole duration.
 func (r *Recording) removeRepeatedCaptions(ctx context.Context, segment *Segment) error {
+	segment.Captions = slices.DeleteFunc(slices.Clone(segment.Captions), func(caption media.Caption) bool { return caption.IsResumed })
 	r.recoveredCaptions = slices.DeleteFunc(slices.Clone(r.recoveredCaptions), func(recovered media.Caption) bool {
 		return slices.ContainsFunc(segment.Captions, recovered.IsSameCaption)
 	})

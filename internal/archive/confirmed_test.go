@@ -225,3 +225,21 @@ func TestEndThatANewTimelineHasUndoneDoesNotEndTheRecording(t *testing.T) {
 		require.Equal(t, []any{test.expectedReason != "", test.expectedReason}, []any{recording.IsEnded, recording.EndReason}, name)
 	}
 }
+
+func TestResumedCaptionIsRecordedAtItsStartWhicheverTimelineArrivesFirst(t *testing.T) {
+	const startIndex, newTimelineIndex = 8, 10
+	segments, destination := buildTimelines(0, 50, 50), archive.New(archivetest.NewMemoryStore())
+	for _, index := range []int{startIndex, newTimelineIndex} {
+		record := segments[index].Records[0]
+		record.Captions = []media.Caption{{
+			ID: 1, Text: "Linen", StartDate: getDate(startIndex), Duration: 3 * time.Second, MediaTime: record.MediaTime, HasStarted: true, IsResumed: index != startIndex,
+		}}
+	}
+	recording, err := destination.ReadOrCreateRecording(t.Context(), testID)
+	require.NoError(t, err)
+	for _, appended := range [][]archive.SourceSegment{segments[:startIndex], segments[newTimelineIndex:], segments[startIndex:newTimelineIndex]} {
+		recording, _, err = recording.Append(t.Context(), archive.Batch{Segments: appended})
+		require.NoError(t, err)
+	}
+	require.Equal(t, []int64{segments[startIndex].Records[0].MediaTime}, listCaptionTimes(t, destination))
+}

@@ -23,20 +23,25 @@ func (a *API) createCaption(request *http.Request, body admin.CreateCaptionReque
 	if err != nil {
 		return admin.Caption{}, newError(http.StatusBadRequest, "%v", err)
 	}
-	// A caption is part of the media, so its commit confirms it, and etcd does not record it.
-	var accepted *packager.CaptionCommand
+	var answer origin.CueAnswer // The writer has awaited etcd.
 	exchange := &writerExchange{API: a, request: origin.CueRequest{Caption: command}}
 	err = exchange.runOnChannel(request, true, func(ctx context.Context) error {
-		return a.repeatUntilRecorded(ctx, exchange.request.Channel, func(ctx context.Context) (stateCondition, error) {
-			answer, err := exchange.sendAttempt(ctx, func(*origin.CueRequest, media.TimelineID) {})
-			accepted = answer.Caption
+		return a.repeatUntilRecorded(ctx, exchange.request.Channel, func(ctx context.Context) (_ stateCondition, err error) {
+			answer, err = exchange.sendAttempt(ctx, func(*origin.CueRequest, media.TimelineID) {})
 			return nil, err
 		})
 	})
 	if err != nil {
 		return admin.Caption{}, convertWriterRefusal(err, request.PathValue("name"))
 	}
-	return admin.Caption{Text: accepted.Text, StartDate: accepted.StartDate.UTC(), EndDate: accepted.StartDate.Add(accepted.Duration).UTC(), Language: accepted.Language}, nil
+	if answer.IsCaptionPending {
+		err = newPendingError("viewers get the caption, but etcd has not recorded it, so the loss of two stores or of its region can lose it")
+	}
+	accepted := answer.Caption
+	return admin.Caption{
+		Text: accepted.Text, StartDate: accepted.StartDate.UTC(), EndDate: accepted.StartDate.Add(accepted.Duration).UTC(),
+		Language: accepted.Language, IsPending: answer.IsCaptionPending,
+	}, err
 }
 
 func parseCaptionRequest(body admin.CreateCaptionRequest) (_ *packager.CaptionCommand, err error) {

@@ -35,7 +35,9 @@ type Caption struct {
 	Duration  time.Duration `json:"duration_nanoseconds"`
 	// MediaTime is StartDate in ticks. The record that reaches StartDate sets it and HasStarted.
 	MediaTime  int64 `json:"-"`
-	HasStarted bool  `json:"-"`
+	HasStarted bool  `json:"started,omitempty"`
+	// IsResumed reports that it has started in an earlier timeline. MediaTime then precedes this one.
+	IsResumed bool `json:"-"`
 }
 
 // GetEndTime returns the media time at which a caption that has started ends.
@@ -46,13 +48,10 @@ func (c *Caption) IsSameCaption(other Caption) bool {
 	return c.ID == other.ID && c.StartDate.Equal(other.StartDate)
 }
 
-// AbridgeCaptions returns what a new timeline needs of a record's captions. Those that have started lose their text, which marks them.
+// AbridgeCaptions returns what a new timeline needs of a record's captions.
 func AbridgeCaptions(captions []Caption) (abridged []Caption) {
 	for _, caption := range captions {
-		if caption.HasStarted {
-			caption.Text = ""
-		}
-		caption.MediaTime, caption.HasStarted = 0, false
+		caption.MediaTime, caption.IsResumed = 0, false
 		abridged = append(abridged, caption)
 	}
 	return abridged
@@ -114,4 +113,5 @@ func (c *Caption) VisitFields(f *codec.Fields) {
 	f.Duration(4, &c.Duration, time.Millisecond)
 	codec.Int(f, 5, &c.MediaTime)
 	f.Bool(6, &c.HasStarted)
+	f.Bool(7, &c.IsResumed)
 }

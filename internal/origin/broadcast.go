@@ -107,7 +107,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 	config.InheritedCues, config.InheritedLadder, config.FirstDiscontinuityCount = writer.Cues, writer.Ladder, writer.FirstDiscontinuityCount
 	config.MaxBitrate, config.FencedDuration = service.config.MaxChannelBitrate, writer.FencedDuration
 	config.FindLostRecord, config.WasHostAway, config.InheritedSource = writer.NewestLoaded, writer.IsHostAway, writer.Source
-	config.InheritedCaptions, config.InheritedCaptionPosition = writer.Captions, writer.GetCaptionPosition()
+	config.InheritedCaptions, config.InheritedCaptionPosition, config.PreviousEndSequence = writer.Captions, writer.GetCaptionPosition(), writer.EndSequence
 	config.MaxFirstFrameAge = partlog.StateRetention // An older frame may precede an end that etcd no longer has.
 	config.Clocks = packager.WriterClocks{NodeName: service.config.Self.Name, Offsets: writer.ClockOffsets, ReadStep: func() time.Duration {
 		current := time.Now()
@@ -133,7 +133,6 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		packager:            resumed,
 		path:                encoderPath{inputTime: now},
 		progressTime:        now.Add(-writer.FencedDuration),
-		hasMarks:            resumed.HasWaitingMarks(),
 		streamKeyID:         cmp.Or(resumed.Progress().StreamKeyID, writer.StreamKeyID), // etcd may be behind the log.
 		source:              writer.Source,
 		committed:           resumed.Progress(),
@@ -359,7 +358,7 @@ func (b *broadcast) handleCommit(header *media.Header) {
 	if header.Kind == media.KindEnd {
 		b.isEndCommitted, b.releaseTime = true, now.Add(b.retention)
 	}
-	if b.hasMarks {
+	if b.hasMarks = b.hasMarks || b.packager.HasWaitingMarks(); b.hasMarks {
 		b.service.etcdSpace.RequestRead()
 		b.retryMarks(now)
 	}

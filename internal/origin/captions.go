@@ -33,10 +33,11 @@ func (b *broadcast) runCaptionRequest(request CueRequest) (CueAnswer, error) {
 		return CueAnswer{}, err
 	}
 	// A writer without etcd may be in a region that is about to be fenced.
-	if result.Err == nil && !b.writer.WaitForCaption(result.Accepted.Caption) {
+	isPending := result.Err == nil && !b.writer.WaitForCaption(result.Accepted.Caption)
+	if isPending {
 		if err := b.confirmWriter(); err != nil {
 			return CueAnswer{}, err
 		}
 	}
-	return CueAnswer{Caption: &result.Accepted, BroadcastID: b.getBroadcastID()}, result.Err
+	return CueAnswer{Caption: &result.Accepted, IsCaptionPending: isPending, BroadcastID: b.getBroadcastID()}, result.Err
 }

@@ -55,6 +55,8 @@ type CueAnswer struct {
 	BroadcastID media.TimelineID `json:"broadcast_id,omitempty"`
 	// Caption is the request's, with its actual start date and language.
 	Caption *packager.CaptionCommand `json:"caption,omitempty"`
+	// IsCaptionPending reports that etcd may lack Caption, so that it is only as durable as the media.
+	IsCaptionPending bool `json:"caption_pending,omitempty"`
 	// The answer to a command is certain once etcd has the events of Timeline up to EventPosition, which is zero if
 	// the writer knows that it has.
 	Timeline      media.TimelineID `json:"timeline,omitempty"`

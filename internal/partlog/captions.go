@@ -46,7 +46,7 @@ func (t *captionTracker) observeCommit(header *media.Header) {
 // hasCaption reports whether Captions has the caption, and its start if it has started.
 func (b Broadcast) hasCaption(caption media.Caption) bool {
 	index := slices.IndexFunc(b.Captions, caption.IsSameCaption)
-	return index >= 0 && (!caption.HasStarted || b.Captions[index].Text == "")
+	return index >= 0 && (!caption.HasStarted || b.Captions[index].HasStarted)
 }
 
 // isRecorded reports whether state needs no write for the captions. The removal of one causes none.

@@ -19,6 +19,8 @@ The router therefore adds `play_gaps` for browsers. That playlist keeps its gaps
 lower media sequence numbers, and ffmpeg's segments also changed their URIs. The router now adds `keep_numbers` for those clients while the replay grows (`TestPlaylistKeepsItsSequenceNumbersWhenTheShowEnds`).
 A client that builds a media playlist's URL itself still sees the change.
 
+A stock player that joined a growing replay before its first caption had no subtitle track. Such a replay now always declares one, which stays empty in a show without captions (`TestGrowingReplayDeclaresSubtitlesBeforeItsFirstCaption`).
+
 **Cost.** A clip reserves 512 bytes a second, and pads what its joined parts save. A range reads its whole group of pictures, and the part of a group beyond 2 MiB is read twice.
 A growing replay without audio gets silence, because audio may follow. ffmpeg's segments of a growing replay are cached apart from other players'.
 
@@ -28,6 +30,6 @@ A growing replay without audio gets silence, because audio may follow. ffmpeg's 
 - Shaka skips the first 5 s of a growing replay. [`EVENT`](../replay.md#what-a-player-reads) cures that, and stops it at the end of the list.
 - With keyframes 8 s apart, hls.js and Shaka show no new picture from a seek until the next keyframe. Segments of whole groups would no longer be the live segments.
 
-A stock player that joined before the first caption still has no subtitle track. Shaka stopped after a backward seek across a gap in one of four runs, and the cause is unknown.
+Shaka stopped after a backward seek across a gap in one of four runs, and the cause is unknown.
 
 **Tests.** `clip_layout_test.go` and `tracks_test.go` in `internal/archive/replay`, and `TestSeeksAndThumbnailsWithinLongGroupsOfReorderedPictures`.

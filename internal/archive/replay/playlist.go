@@ -53,7 +53,11 @@ func (s *Service) buildMultivariant(ctx context.Context, recording *archive.Reco
 	// A playlist must grow while the host is away. A browser's player that reaches its end in marked gaps skips media or stops.
 	request.playsGaps = !listed.isFinal && (strings.HasPrefix(request.UserAgent, "Mozilla/") || strings.HasPrefix(request.UserAgent, "AppleCoreMedia/"))
 	request.keepsNumbers = !listed.isFinal && !request.playsGaps
-	playlist, query := hls.BuildMultivariantPlaylist(declareAudio(recording.Ladder, audio), baseURLs...), request.formatQuery()
+	ladder := declareAudio(recording.Ladder, audio)
+	if !listed.isFinal {
+		ladder = declareCaptions(ladder)
+	}
+	playlist, query := hls.BuildMultivariantPlaylist(ladder, baseURLs...), request.formatQuery()
 	playlist.OmitsSubtitles = frontend.IsFFmpeg(request.UserAgent)
 	for index := range playlist.Variants {
 		playlist.Variants[index].URI += query
@@ -92,11 +96,19 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 	isRenumbered := listed.isFinal && !request.playsGaps && !request.keepsNumbers
 	key := playlistKey{getStateKey(recording), listed, rung.Name, request.silence, request.isInBand, request.playsGaps, request.keepsNumbers, request.AcceptsGzip}
 	return s.loadResponse(ctx, key, func(ctx context.Context) ([]httpserver.Field, []byte, error) {
-		if listed.isFinal && !request.playsGaps {
-			var err error
-			if listed.endNumber, err = trimFinalGaps(ctx, recording, listed.firstNumber, listed.endNumber); err != nil {
+		firstPlayedNumber := listed.endNumber // The host's absences from this number on are gray media.
+		if request.playsGaps {
+			firstPlayedNumber = listed.firstNumber
+		} else if listed.isFinal {
+			mediaEnd, err := trimFinalGaps(ctx, recording, listed.firstNumber, listed.endNumber)
+			endNumber := mediaEnd
+			if err == nil && isRenumbered && !request.isInBand { // ffmpeg gets no captions.
+				endNumber, err = s.findCaptionEnd(ctx, recording, mediaEnd, listed.endNumber)
+			}
+			if err != nil {
 				return nil, nil, err
 			}
+			firstPlayedNumber, listed.endNumber = mediaEnd, endNumber
 		}
 		// The segments before a change need their parameter sets too, or a decoder keeps the later ones after a backward seek.
 		writer := playlistWriter{rung: rung, isInBand: request.isInBand && rung.Name != hls.CaptionsName, audio: request.silence}
@@ -107,7 +119,7 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 			}
 		}
 		writer.isGapPlayed = func(segment *archive.Segment, initSection []byte) bool {
-			if !request.playsGaps || segment.IsMissing || segment.IsSpare() {
+			if segment.Number < firstPlayedNumber || segment.IsMissing || segment.IsSpare() {
 				return false
 			}
 			_, err := s.loadPlaceholder(ctx, initSection)

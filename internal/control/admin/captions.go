@@ -29,6 +29,8 @@ type Caption struct {
 	StartDate time.Time `json:"start_date"`
 	EndDate   time.Time `json:"end_date"`
 	Language  string    `json:"language"`
+	// IsPending reports that viewers get the caption, but that it would not outlast the loss of the channel's stores.
+	IsPending bool `json:"pending,omitempty"`
 }
 
 // CreateCaption adds a caption to a live channel.

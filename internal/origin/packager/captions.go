@@ -122,16 +122,12 @@ type captionInheritance struct {
 }
 
 // inheritCaptions returns captions with those of the lost timeline, as etcd has them or a newer record, which can be loaded at any time. One
-// that has started there is not shown again, and only its repetitions are recognized.
+// that has started there is shown only until its end date.
 func (p *Packager) inheritCaptions(captions []media.Caption, header *media.Header) []media.Caption {
 	if p.config.Last != nil || len(p.config.InheritedLadder) == 0 {
 		return captions
 	}
-	var lost *media.Header
-	if p.config.FindLostRecord != nil {
-		lost = p.config.FindLostRecord()
-	}
-	previous := p.inheritedCaptions
+	lost, previous := p.findLostRecord(), p.inheritedCaptions
 	switch {
 	case lost != nil && p.config.InheritedCaptionPosition.IsBefore(lost.Position) && p.inheritedPosition.IsBefore(lost.Position):
 		p.captionInheritance = captionInheritance{lost.Position, media.AbridgeCaptions(lost.Captions)}
@@ -145,8 +141,8 @@ func (p *Packager) inheritCaptions(captions []media.Caption, header *media.Heade
 		return !caption.HasStarted && slices.ContainsFunc(previous, caption.IsSameCaption)
 	})
 	for _, caption := range p.inheritedCaptions {
-		if caption.HasStarted = caption.Text == ""; caption.HasStarted {
-			caption.MediaTime = header.MediaTime - media.DurationToTicks(caption.Duration)
+		if caption.HasStarted || caption.Text == "" {
+			caption = resumeCaption(caption, header)
 		}
 		isObsolete := caption.HasStarted && header.CaptureDate.Sub(caption.StartDate) > maxInheritedCaptionAge
 		if !isObsolete && findCaption(captions, caption.ID) < 0 {
@@ -154,6 +150,16 @@ func (p *Packager) inheritCaptions(captions []media.Caption, header *media.Heade
 		}
 	}
 	return captions
+}
+
+// resumeCaption returns a caption that has started in a lost timeline, as the record of header carries it.
+func resumeCaption(caption media.Caption, header *media.Header) media.Caption {
+	elapsed := max(header.CaptureDate.Sub(caption.StartDate), 0)
+	if caption.Text == "" || elapsed >= caption.Duration {
+		caption.Text, elapsed = "", caption.Duration
+	}
+	caption.MediaTime, caption.HasStarted, caption.IsResumed = header.MediaTime-media.DurationToTicks(elapsed), true, true
+	return caption
 }
 
 // startCaptions gives their media times to the captions whose dates header reaches, and sorts them before those that still wait.

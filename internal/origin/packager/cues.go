@@ -195,16 +195,11 @@ func (p *Packager) selectExpiryDelay(now time.Time) time.Duration {
 
 // selectStartDate returns the date at which a pending cue without a StartDate starts, if the record of header adds it.
 func (p *Packager) selectStartDate(pending pendingCue, header *media.Header, startTime int64, now time.Time) time.Time {
-	switch date := calculateCommandDate(header); {
-	case pending.mark == nil:
-		// The bound applies if this node's clock is behind that of the dates, and no frame has shown that yet.
-		return selectLaterTime(pending.requestDate, date.Add(pending.arrival.latestTime.Sub(now)-maxDateLead).Truncate(time.Millisecond))
-	case pending.mark.sessionID == p.session.id && header.Kind == media.KindPart:
-		offset := min(max(pending.mark.decodeTime-startTime, -maxMarkOffset), maxMarkOffset)
-		return addTicks(header.CaptureDate, offset).Truncate(time.Millisecond)
-	default:
-		return date
+	if pending.mark != nil {
+		return p.findMarkDate(pending.mark, header, startTime)
 	}
+	// The bound applies if this node's clock is behind that of the dates, and no frame has shown that yet.
+	return selectLaterTime(pending.requestDate, calculateCommandDate(header).Add(pending.arrival.latestTime.Sub(now)-maxDateLead).Truncate(time.Millisecond))
 }
 
 // calculateCommandDate returns the date of the first frame after header's record, with a playlist's precision.

@@ -23,6 +23,17 @@ func (p *Packager) startFirstSegment(date time.Time) media.Header {
 	}
 }
 
+// findLostRecord returns the newest loaded record of the broadcast's earlier timelines if this Packager has started a new one, or nil.
+func (p *Packager) findLostRecord() *media.Header {
+	if p.config.Last != nil || len(p.config.InheritedLadder) == 0 || p.config.FindLostRecord == nil {
+		return nil
+	}
+	if lost := p.config.FindLostRecord(); lost != nil && lost.Sequence >= p.config.PreviousEndSequence {
+		return lost
+	}
+	return nil
+}
+
 // loadLostState returns the state after the newest loaded record of an earlier timeline, or nil. If that has a change of
 // encoder which etcd has missed, it replaces the inherited source.
 func (p *Packager) loadLostState() *Packager {

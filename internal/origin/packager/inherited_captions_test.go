@@ -1,6 +1,7 @@
 package packager_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,7 +40,7 @@ func TestNewTimelineTakesTheCaptionsOfALostRecordOnlyIfItIsNewerThanEtcds(t *tes
 					records = append(records, output.Record)
 				}
 			}
-			displayed := media.ListDisplayedCaptions(records...)
+			displayed := slices.DeleteFunc(media.ListDisplayedCaptions(records...), func(caption media.Caption) bool { return caption.IsResumed })
 			require.Len(t, displayed, 1)
 			require.Equal(t, expectedText, displayed[0].Text)
 		}

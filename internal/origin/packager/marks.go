@@ -2,6 +2,7 @@ package packager
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -14,7 +15,10 @@ import (
 
 // A broadcast matters more than a flood of its own cues, so one beyond these bounds is dropped.
 const (
-	maxWaitingMarkCount = 32
+	// maxWaitingMarkCount is about twice the short cues that a playlist can list. maxWaitingMarkSize is in bytes of text.
+	maxWaitingMarkCount = 256
+	maxWaitingMarkSize  = 64 << 10
+	// maxMarkWaitDuration applies only to a cue that has run out.
 	maxMarkWaitDuration = 50 * time.Second
 )
 
@@ -25,6 +29,14 @@ type mark struct {
 	decodeTime int64
 	// waitedTicks is the duration of the records that have carried it.
 	waitedTicks int64
+	// date is that frame's. The first record that carries the mark sets it, so that it outlasts the session and the timeline.
+	date time.Time
+}
+
+// hasWaitedTooLong reports whether the cue is dropped after a record that ends at date.
+func (m *mark) hasWaitedTooLong(date time.Time) bool {
+	duration, _ := m.cue.ParseTotalDuration() // AddMark has validated it.
+	return media.TicksToDuration(m.waitedTicks) > maxMarkWaitDuration && !date.Before(m.date.Add(duration))
 }
 
 func (m *mark) visitFields(f *codec.Fields) {
@@ -32,6 +44,7 @@ func (m *mark) visitFields(f *codec.Fields) {
 	codec.Uint(f, 2, &m.sessionID)
 	codec.Int(f, 3, &m.decodeTime)
 	codec.Int(f, 4, &m.waitedTicks)
+	f.Date(5, &m.date)
 }
 
 // MarkAdmission has the caller's limits on the starts of cues.
@@ -58,10 +71,41 @@ func (p *Packager) AddMark(entry uint64, cue media.Cue, decodeTime int64, admiss
 	if err = ErrTooManyCues; len(p.waitingMarks) == 0 {
 		err = p.startMark(added, admission)
 	}
-	if errors.Is(err, ErrTooManyCues) && len(p.waitingMarks) < maxWaitingMarkCount {
-		p.waitingMarks, err = append(p.waitingMarks, added), nil
+	if errors.Is(err, ErrTooManyCues) && p.addWaitingMark(added) {
+		return nil
 	}
 	return err
+}
+
+// addWaitingMark reports whether the queue had room.
+func (p *Packager) addWaitingMark(added mark) bool {
+	size := added.cue.MeasureText()
+	for index := range p.waitingMarks {
+		size += p.waitingMarks[index].cue.MeasureText()
+	}
+	hasRoom := len(p.waitingMarks) < maxWaitingMarkCount && size <= maxWaitingMarkSize
+	if hasRoom {
+		p.waitingMarks = append(p.waitingMarks, added)
+	}
+	return hasRoom
+}
+
+// inheritWaitingMarks adds those of the newest loaded record of a lost timeline. One that has started since is then a repetition.
+func (p *Packager) inheritWaitingMarks() {
+	lost := p.findLostRecord()
+	if lost == nil || !p.inheritedMarkPosition.IsBefore(lost.Position) {
+		return
+	}
+	p.inheritedMarkPosition = lost.Position
+	state, err := parseState(lost.ResumeState)
+	if err != nil {
+		return
+	}
+	for _, inherited := range state.waitingMarks {
+		if !slices.ContainsFunc(p.waitingMarks, func(waiting mark) bool { return waiting.cue.ID == inherited.cue.ID }) {
+			p.addWaitingMark(inherited)
+		}
+	}
 }
 
 // HasWaitingMarks reports whether RetryMarks has anything to do.
@@ -69,13 +113,17 @@ func (p *Packager) HasWaitingMarks() bool { return len(p.waitingMarks) > 0 }
 
 // RetryMarks queues the waiting cues that no limit holds any more, and returns the number of those that it drops.
 func (p *Packager) RetryMarks(admission MarkAdmission) (droppedCount int) {
+	refusedSize := math.MaxInt // An attempt renders the playlist's cues, so none is made for a cue that is as large as a refused one.
 	p.waitingMarks = slices.DeleteFunc(p.waitingMarks, func(waiting mark) bool {
-		if p.IsEnded() || media.TicksToDuration(waiting.waitedTicks) > maxMarkWaitDuration {
+		if p.IsEnded() || p.last != nil && waiting.hasWaitedTooLong(calculateCommandDate(p.last)) {
 			droppedCount++
 			return true
+		} else if waiting.cue.MeasureText() >= refusedSize {
+			return false
 		}
 		err := p.startMark(waiting, admission)
 		if errors.Is(err, ErrTooManyCues) {
+			refusedSize = waiting.cue.MeasureText()
 			return false
 		} else if err != nil {
 			droppedCount++
@@ -85,9 +133,24 @@ func (p *Packager) RetryMarks(admission MarkAdmission) (droppedCount int) {
 	return droppedCount
 }
 
-func (p *Packager) ageWaitingMarks(ticks int64) {
+// carryWaitingMarks prepares the marks for the state of header's record. startTime is the decode time at which a part starts.
+func (p *Packager) carryWaitingMarks(header *media.Header, startTime int64) {
+	p.inheritWaitingMarks()
 	for index := range p.waitingMarks {
-		p.waitingMarks[index].waitedTicks += ticks
+		waiting := &p.waitingMarks[index]
+		waiting.date, waiting.waitedTicks = p.findMarkDate(waiting, header, startTime), waiting.waitedTicks+header.Duration
+	}
+}
+
+// findMarkDate returns the date of a mark's frame, given a record that follows the mark's arrival.
+func (p *Packager) findMarkDate(m *mark, header *media.Header, startTime int64) time.Time {
+	switch {
+	case !m.date.IsZero():
+		return m.date
+	case m.sessionID == p.session.id && header.Kind == media.KindPart:
+		return addTicks(header.CaptureDate, min(max(m.decodeTime-startTime, -maxMarkOffset), maxMarkOffset)).Truncate(time.Millisecond)
+	default:
+		return calculateCommandDate(header)
 	}
 }
 

@@ -43,7 +43,9 @@ type Config struct {
 	// WasHostAway reports that the previous timeline ended in gaps.
 	FindLostRecord func() *media.Header
 	WasHostAway    bool
-	Clocks         WriterClocks
+	// PreviousEndSequence is above the sequence numbers of earlier broadcasts' parts and gaps, which FindLostRecord may return too.
+	PreviousEndSequence uint64
+	Clocks              WriterClocks
 	// IdleTimeout is the duration of consecutive gaps after which the broadcast ends.
 	IdleTimeout time.Duration
 	// MaxFirstFrameAge, unless it is 0, bounds how long before its start a broadcast's first frame was captured.
@@ -101,6 +103,8 @@ type Packager struct {
 	waitingMarks     []mark
 	pendingCaptions  []pendingCaption
 	outputs          []Output
+	// inheritedMarkPosition is that of the lost record whose waiting marks have been added.
+	inheritedMarkPosition media.Position
 	captionInheritance
 	commandHistory
 	// earlierDroppedCount counts the video frames that earlier sessions dropped.
@@ -304,7 +308,7 @@ func (p *Packager) emitRecord(record *media.Record, progress Progress, now time.
 		record.Ladder = p.last.Ladder
 	}
 	record.Cues = p.takeCues(&record.Header, progress.StartTime, now)
-	p.ageWaitingMarks(record.Duration)
+	p.carryWaitingMarks(&record.Header, progress.StartTime)
 	record.ResumeState = p.encodeState(record.CaptureDate)
 	// The caller sets Timeline and Index while the packager still reads its header, so the packager keeps a copy.
 	header := record.Header

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -155,6 +156,9 @@ func (a Auditor) auditRung(ctx context.Context, baseURL string, replay history.R
 		return err
 	}
 	for _, segment := range playlist.Segments {
+		if !segment.IsGap && strings.Contains(path.Base(segment.URI), "gap-") { // The gray picture below a last caption is neither media nor a mark.
+			continue
+		}
 		reported := replay
 		// A replay lists another rung where this one has a gap.
 		if reported.IsGap = segment.IsGap || path.Dir(segment.URI) != replay.Rung; !reported.IsGap {
