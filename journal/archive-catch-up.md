@@ -96,7 +96,7 @@ can suspend channels.
 
 ## What remains
 
-- A second fault can still lose a chunk: an origin does not copy one again after its peer's loss, nor those of an earlier process. A spool that is half full retains no collected chunk.
+- A second fault can still lose a chunk: an origin does not copy one again after its peer's loss, nor those of an earlier process.
 - Spooling and its copy to a second origin have no pace, since nothing else has those records. They take about a sixth of an origin's CPU time while archivers are away.
 - An archiver that returns during an outage of the store still fetches the windows that only the other has spooled. Only its subscriptions' pace bounds that.
 - A slow disk was tested only in virtual time. An origin now runs up to 16 small writes at once, and still two large ones.

@@ -1,12 +1,22 @@
 # LOSS-609: One archiver has the only copy of a collected chunk
 
-**Found by** an independent test of the archivers' catch-up. **It is open,** and no fix has been tried.
+**Found by** an independent test of the archivers' catch-up.
 
 **Symptom.** Both archivers were away for 45 s, and returned while the store was absent. The origins' spools of 64 MiB were half full. One archiver was lost 30 s later. In two runs, 66 and 44 listed segments became marked gaps.
 `c96e14b9` lost 290. Nothing was lost with the default spool, or without the archiver's loss.
 
-**Cause,** by reading. Above half of its spool, an origin deletes a chunk as soon as an archiver has collected it, and so does the origin with its copy.
+**Cause.** Above half of its spool, an origin deleted a chunk as soon as an archiver had collected it, and so did the origin with its copy. A draining origin did so at any size.
 
-**Untried fixes.** Both archivers could collect such a chunk, or an origin could release it only when a write needs the room.
+**Fix.** A collected chunk stays until its upload, or until a write finds the spool full. That write evicts one: first of those whose archiver is connected, and then of those whose archiver has left.
+They do not count towards the half that a peer's copies may fill. A drain gives them to a peer, after the chunks that no archiver has. The threshold is gone.
 
-**Test.** `TestKnownIssueLossOfAnArchiverLeavesGapsIfOriginsSpoolsAreHalfFull` loses no segment with a spool that is twenty times as large.
+The first design let a chunk lose that mark when its archiver's connection ended. Archivers that restarted would then have left a full spool of chunks that they had themselves.
+The old code had this fault with half of the spool, and lost 17 segments in the second test below.
+
+**Rejected, on paper.** A collection by both archivers doubles the load that already suspends channels, and helps only once the origin's spool is full, which P6 excludes.
+
+**Cost.** During an outage of the store, an origin's spool stays at its size instead of falling to half, so its alert lasts. A drain in that outage copies more, and archivers collect those copies again.
+After a restart, an origin does not know which files were collected, and evicts none until they are collected again.
+
+**Tests.** `TestLossOfAnArchiverCausesNoGapIfOriginsSpoolsAreOverHalfFull`, `TestCollectedChunksYieldTheirSpaceToRecordsThatNoArchiverHas` and `TestDrainingOriginPassesCollectedChunksOn`.
+The second replaces `TestOriginRetainsCollectedChunksOnlyInHalfOfItsSpool`, which asserted the threshold, with what that protected.

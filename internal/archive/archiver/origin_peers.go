@@ -200,7 +200,7 @@ func (s *OriginSpool) storeCopy(ctx context.Context, file []byte) (key string) {
 	if err != nil || s.IsDraining() {
 		return ""
 	}
-	if key = s.findEqualChunk(newSpoolEntry("", 0, 0, copied)); key != "" || s.spool.mediaSize.Load() > s.spool.getLimit()/2 {
+	if key = s.findEqualChunk(newSpoolEntry("", 0, 0, copied)); key != "" || s.spool.mediaSize.Load()-s.retainedSize.Load() > s.spool.getLimit()/2 {
 		return key
 	}
 	defer s.acquireWriteSlot(len(file))()
@@ -212,15 +212,17 @@ func (s *OriginSpool) storeCopy(ctx context.Context, file []byte) (key string) {
 	return entry.key
 }
 
-// findEqualChunk returns the key of a queued chunk with the same segments, or "".
+// findEqualChunk returns the key of a chunk with the same segments, or "".
 func (s *OriginSpool) findEqualChunk(expected *spoolEntry) (key string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	entries := s.collected[expected.id.ChannelID]
 	if queue := s.queues[expected.id.ChannelID]; queue != nil {
-		for _, entry := range queue.entries {
-			if slices.Equal(entry.segments, expected.segments) {
-				return entry.key
-			}
+		entries = slices.Concat(entries, queue.entries)
+	}
+	for _, entry := range entries {
+		if slices.Equal(entry.segments, expected.segments) {
+			return entry.key
 		}
 	}
 	return ""

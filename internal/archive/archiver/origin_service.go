@@ -42,6 +42,11 @@ func (q *chunkQueue) listKeptRecords(now time.Time) (kept coverage) {
 func (s *OriginSpool) enqueueChunk(entry *spoolEntry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.insertChunk(entry)
+}
+
+// insertChunk requires the mutex.
+func (s *OriginSpool) insertChunk(entry *spoolEntry) {
 	queue := s.queues[entry.id.ChannelID]
 	if queue == nil {
 		queue = new(chunkQueue)
@@ -57,14 +62,9 @@ func (s *OriginSpool) RegisterServices(server *wire.Server) {
 		ctx := context.Background()
 		s.writeMarker(ctx)
 		var fetched *spoolEntry
-		// retained has the chunks that the archiver has collected and not uploaded, by key. They can wait there behind a gap for a whole
-		// catch-up, and no other archiver has them, so they are offered again if the connection ends.
+		// retained has the chunks that the archiver has collected and not uploaded, by key. Some may have been evicted.
 		retained := map[string]*spoolEntry{}
-		defer func() {
-			for _, entry := range retained {
-				s.enqueueChunk(entry)
-			}
-		}()
+		defer s.requeueChunks(retained)
 		_ = conn.ReceiveAll(func(received wire.Message) (err error) { // The archiver connects again.
 			var request, answer spoolMessage
 			var file []byte
@@ -73,48 +73,26 @@ func (s *OriginSpool) RegisterServices(server *wire.Server) {
 			}
 			switch received.Type {
 			case typeReport:
-				s.releaseRetainedChunks(ctx, retained, request.uploadedKeys)
+				s.releaseChunks(ctx, retained, request.uploadedKeys)
 				answer = s.applyReport(conn, request.channels)
 			case typeFetch:
 				if fetched, file = s.readOldestChunk(ctx, conn, request.channelID); fetched != nil {
 					answer.key, answer.fetchDelay = fetched.key, s.paceFetch(len(file))
 				}
 			case typeRemove:
-				if fetched == nil || fetched.key != request.key || !s.dequeueChunk(conn, fetched) {
-					break
-				}
-				if request.reportsUpload && s.canRetainChunks() {
-					retained[fetched.key] = fetched
-				} else {
+				switch {
+				case fetched == nil || fetched.key != request.key:
+				case request.reportsUpload:
+					if s.retainChunk(conn, fetched) {
+						retained[fetched.key] = fetched
+					}
+				case s.takeChunk(conn, fetched):
 					s.spool.removeChunk(ctx, fetched)
 				}
 			}
 			return conn.Send(received.Type, codec.Marshal(nil, answer.visitFields), file)
 		})
 	})
-}
-
-// canRetainChunks leaves half of the spool to the records that no archiver has.
-func (s *OriginSpool) canRetainChunks() bool {
-	return !s.IsDraining() && s.spool.mediaSize.Load() <= s.spool.getLimit()/2
-}
-
-func (s *OriginSpool) releaseRetainedChunks(ctx context.Context, retained map[string]*spoolEntry, uploadedKeys []string) {
-	release := func(key string) {
-		if entry := retained[key]; entry != nil {
-			delete(retained, key)
-			s.spool.removeChunk(ctx, entry)
-		}
-	}
-	for _, key := range uploadedKeys {
-		release(key)
-	}
-	for key := range retained {
-		if s.canRetainChunks() {
-			break
-		}
-		release(key)
-	}
 }
 
 func (s *OriginSpool) applyReport(conn *wire.Conn, reports []channelCoverage) (answer spoolMessage) {
@@ -158,7 +136,7 @@ func (s *OriginSpool) readOldestChunk(ctx context.Context, conn *wire.Conn, chan
 	}
 	file = make([]byte, entry.size)
 	if err := s.spool.readStart(ctx, entry.key, file); err != nil {
-		if s.dequeueChunk(conn, entry) {
+		if s.takeChunk(conn, entry) {
 			s.spool.rejectEntry(ctx, entry, err)
 		}
 		return nil, nil
@@ -166,18 +144,20 @@ func (s *OriginSpool) readOldestChunk(ctx context.Context, conn *wire.Conn, chan
 	return entry, file
 }
 
-// dequeueChunk returns false if another connection has removed the chunk.
-func (s *OriginSpool) dequeueChunk(conn *wire.Conn, entry *spoolEntry) (wasQueued bool) {
+// takeChunk is dequeueChunk for a caller that lacks the mutex.
+func (s *OriginSpool) takeChunk(conn *wire.Conn, entry *spoolEntry) (wasQueued bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.dequeueChunk(conn, entry)
+}
+
+// dequeueChunk returns false if another connection or an eviction has removed the chunk. It requires the mutex.
+func (s *OriginSpool) dequeueChunk(conn *wire.Conn, entry *spoolEntry) (wasQueued bool) {
 	queue := s.queues[entry.id.ChannelID]
 	if queue == nil || !slices.Contains(queue.entries, entry) {
 		return false
 	}
-	s.uncopied, s.nonRedundant = removeEntry(s.uncopied, entry), removeEntry(s.nonRedundant, entry)
 	queue.collector, queue.progressAt = conn, time.Now()
-	if queue.entries = slices.DeleteFunc(queue.entries, func(other *spoolEntry) bool { return other == entry }); len(queue.entries) == 0 {
-		delete(s.queues, entry.id.ChannelID)
-	}
+	s.forgetChunk(entry)
 	return true
 }

@@ -68,19 +68,23 @@ type OriginSpool struct {
 	// queueDelay is from ObserveQueueDelay.
 	queueDelay atomic.Int64
 	// copyFailureCount counts the consecutive failures of copyToPeer.
-	copyFailureCount    atomic.Int64
+	copyFailureCount atomic.Int64
+	// retainedSize counts the bytes of the entries that have isRetained and media. It changes under mutex.
+	retainedSize        atomic.Int64
 	droppedSegmentCount prometheus.Counter
 	warnings            rate.Sometimes
 
 	// mutex guards the other fields, and their elements.
 	mutex  sync.Mutex
 	queues map[uint64]*chunkQueue
+	// collected has, by channel ID, the entries that an archiver has spooled and not uploaded. Those without isRetained are in queues too.
+	collected map[uint64][]*spoolEntry
 	// channels has an element for each channel ID of a name, and one for its stored tail. Only the last can have a writer.
 	channels   map[string][]*writtenChannel
 	reportedAt time.Time
 	// nextFetchAt is when the pace allows the next chunk to be collected.
 	nextFetchAt time.Time
-	// uncopied has the entries of queues that no other origin is known to have: those that this process has built, or all in a drain.
+	// uncopied has the entries that no other origin is known to have: those that this process has built, or all in a drain.
 	uncopied []*spoolEntry
 	// nonRedundant has the entries of queues that this process has built and that lack isRedundant, the oldest first.
 	nonRedundant []*spoolEntry
@@ -90,10 +94,11 @@ type OriginSpool struct {
 func NewOriginSpool(ctx context.Context, config OriginSpoolConfig) *OriginSpool {
 	s := &OriginSpool{
 		OriginSpoolConfig: config, writeSlots: semaphore.NewWeighted(maxOriginWriteSize), warnings: rate.Sometimes{Interval: time.Minute},
-		queues: map[uint64]*chunkQueue{}, channels: map[string][]*writtenChannel{},
+		queues: map[uint64]*chunkQueue{}, collected: map[uint64][]*spoolEntry{}, channels: map[string][]*writtenChannel{},
 	}
 	s.spool = spool{
 		files: config.Files, measureLimit: config.MeasureLimit, measureFreeSize: config.MeasureFreeSize, onCorruption: s.reportCorruption, logger: config.Logger,
+		evictChunk: s.evictChunk,
 	}
 	factory := promauto.With(config.Registerer)
 	s.droppedSegmentCount = factory.NewCounter(prometheus.CounterOpts{
@@ -210,6 +215,13 @@ func (s *OriginSpool) markAllUncopied() {
 	for _, queue := range s.queues {
 		s.uncopied = append(s.uncopied, queue.entries...)
 	}
+	for _, entries := range s.collected {
+		for _, entry := range entries {
+			if entry.isRetained {
+				s.uncopied = append(s.uncopied, entry)
+			}
+		}
+	}
 	s.copyFailureCount.Store(0)
 }
 
@@ -228,7 +240,7 @@ func (s *OriginSpool) Close(ctx context.Context) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.uncopied) > 0 {
+	if slices.ContainsFunc(s.uncopied, func(entry *spoolEntry) bool { return !slices.Contains(s.collected[entry.id.ChannelID], entry) }) {
 		s.spool.reportRemainder()
 	}
 }

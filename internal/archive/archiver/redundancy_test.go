@@ -1,7 +1,9 @@
 package archiver
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -100,37 +102,84 @@ func TestLossOfTheArchiverThatHasCollectedAChunkCausesNoGap(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLossOfAnArchiverLeavesGapsIfOriginsSpoolsAreHalfFull(t *testing.T) {
-	runClusterWithPeer(t, func(c *testCluster, origin, peer *testOrigin) {
-		origin.broadcastWithoutArchivers(1<<30, time.Minute)
-		limit := origin.spool.spool.mediaSize.Load() * 3 / 2
-		for _, restarted := range []*testOrigin{origin, peer} {
-			restarted.kill()
-			restarted.start(limit)
-		}
-		c.fault.Store(int32(storeRefuses))
-		c.startNodes(c.nodes...)
-		c.broadcastFor(30 * time.Second)
-		c.nodes[0].kill()
-		c.nodes[0].spool = archivetest.NewMemoryStore()
-		c.fault.Store(int32(storeWorks))
-		c.broadcastFor(20 * time.Second)
-		c.endBroadcast()
-		time.Sleep(5 * time.Minute)
-		require.Positive(t, c.readRecording().MissingSegmentCount, "if no segment is missing, make this test assert that")
-	})
-	if !t.Failed() {
-		t.Skip("expected failure of LOSS-609: only the lost archiver had the chunks that it collected")
+// fillSpoolsTo restarts the origins with a limit of which their chunks take usedPercent.
+func fillSpoolsTo(usedPercent int64, origins ...*testOrigin) (limit int64) {
+	limit = origins[0].spool.spool.mediaSize.Load() * 100 / usedPercent
+	for _, restarted := range slices.Backward(origins) {
+		restarted.kill()
+		synctest.Wait() // A write that the process has started would leave a file unknown to the next.
+		restarted.startProcess(restarted.files, limit)
+	}
+	origins[0].startWriter()
+	return limit
+}
+
+func (c *testCluster) destroyArchiver(node *testNode) {
+	node.kill()
+	node.spool = archivetest.NewMemoryStore()
+}
+
+func TestLossOfAnArchiverCausesNoGapIfOriginsSpoolsAreOverHalfFull(t *testing.T) {
+	for _, usedPercent := range []int64{55, 66, 90} {
+		runClusterWithPeer(t, func(c *testCluster, origin, peer *testOrigin) {
+			origin.broadcastWithoutArchivers(1<<30, time.Minute)
+			fillSpoolsTo(usedPercent, origin, peer)
+			c.fault.Store(int32(storeRefuses))
+			c.startNodes(c.nodes...)
+			c.broadcastFor(30 * time.Second)
+			c.destroyArchiver(c.nodes[0])
+			c.fault.Store(int32(storeWorks))
+			c.finishAndRequireNoMissingSegment()
+			require.Zero(t, origin.countChunks()+peer.countChunks())
+			require.Zero(t, origin.spool.retainedSize.Load())
+			require.Empty(t, origin.spool.collected)
+		})
 	}
 }
 
-func TestOriginRetainsCollectedChunksOnlyInHalfOfItsSpool(t *testing.T) {
-	runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
-		const limit = 100 << 10
-		origin.broadcastWithoutArchivers(limit, 5*time.Minute)
+func TestCollectedChunksYieldTheirSpaceToRecordsThatNoArchiverHas(t *testing.T) {
+	for _, areArchiversKilled := range []bool{false, true} {
+		runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
+			origin.broadcastWithoutArchivers(1<<30, 2*time.Minute)
+			limit := fillSpoolsTo(90, origin)
+			c.fault.Store(int32(storeRefuses))
+			c.startNodes(c.nodes...)
+			c.broadcastFor(30 * time.Second)
+			for _, node := range c.nodes {
+				if node.hasDiskFault.Store(!areArchiversKilled); areArchiversKilled {
+					node.kill()
+				}
+			}
+			c.broadcastFor(100 * time.Second)
+			require.LessOrEqual(t, origin.spool.spool.mediaSize.Load(), limit)
+			for _, node := range c.nodes {
+				if node.hasDiskFault.Store(false); areArchiversKilled {
+					c.startNodes(node)
+				}
+			}
+			c.fault.Store(int32(storeWorks))
+			c.finishAndRequireNoMissingSegment()
+		})
+	}
+}
+
+func TestDrainingOriginPassesCollectedChunksOn(t *testing.T) {
+	runClusterWithOrigins(t, []string{originName, "peer"}, func(c *testCluster, origins []*testOrigin) {
+		origin, successor := origins[0], origins[1]
+		origin.broadcastWithoutArchivers(1<<30, time.Minute)
 		c.fault.Store(int32(storeRefuses))
 		c.startNodes(c.nodes...)
 		c.broadcastFor(30 * time.Second)
-		require.InDelta(t, limit*3/8, origin.spool.spool.mediaSize.Load(), limit/8)
+		successor.startProcess(successor.files, 1<<30)
+		origin.isDraining.Store(true)
+		origin.stopWriter()
+		successor.startWriter()
+		c.broadcastFor(5 * time.Second)
+		origin.drain()
+		origin.kill()
+		c.broadcastFor(10 * time.Second)
+		c.destroyArchiver(c.nodes[0])
+		c.fault.Store(int32(storeWorks))
+		c.finishAndRequireNoMissingSegment()
 	})
 }

@@ -38,6 +38,8 @@ type spool struct {
 	measureFreeSize func() int64
 	onCorruption    func(error)
 	logger          *slog.Logger
+	// evictChunk is nil, or deletes a chunk with media that another node has, and reports whether there was one.
+	evictChunk func(context.Context) bool
 	// mediaSize counts the chunks that have media, which getLimit bounds, and headerSize the others.
 	mediaSize, headerSize atomic.Int64
 
@@ -65,10 +67,15 @@ func (s *spool) addSize(entry *spoolEntry, sign int64) int64 {
 }
 
 // reserveSize adds the entry's size, and reports whether its counter is within its limit.
-func (s *spool) reserveSize(entry *spoolEntry) (fits bool) {
+func (s *spool) reserveSize(ctx context.Context, entry *spoolEntry) (fits bool) {
 	if entry.hasMedia {
 		limit := s.getLimit()
-		return s.addSize(entry, 1) <= limit
+		for size := s.addSize(entry, 1); size > limit; size = s.mediaSize.Load() {
+			if s.evictChunk == nil || !s.evictChunk(ctx) {
+				return false
+			}
+		}
+		return true
 	}
 	return s.addSize(entry, 1) <= max((s.measureFreeSize()+s.headerSize.Load())/4, minHeaderReserve)
 }
@@ -90,6 +97,8 @@ type spoolEntry struct {
 	isDequeued atomic.Bool
 	// isRedundant reports that a second origin has synced a copy, in another zone if there is one. OriginSpool.mutex guards it.
 	isRedundant bool
+	// isRetained reports that a connected archiver has collected the chunk from this origin. OriginSpool.mutex guards it.
+	isRetained bool
 }
 
 func newSpoolEntry(key string, headerSize, size int, described *chunk) *spoolEntry {
@@ -107,7 +116,7 @@ func (s *spool) writeChunk(ctx context.Context, written *chunk) (*spoolEntry, er
 	if !entry.hasMedia { // The cues and the usage are small, and must outlast a full disk.
 		ctx = objectstore.WithReserve(ctx)
 	}
-	if s.reserveSize(entry) {
+	if s.reserveSize(ctx, entry) {
 		err = s.files.Put(ctx, entry.key, content...)
 	}
 	if err != nil {
