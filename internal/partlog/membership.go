@@ -73,6 +73,14 @@ type ClosedGeneration struct {
 	Holders []string `json:"holders"`
 }
 
+// findPreviousTimeline returns WriterInfo.PreviousTimeline.
+func (s State) findPreviousTimeline() media.TimelineID {
+	if index := slices.IndexFunc(s.ClosedGenerations, func(g ClosedGeneration) bool { return g.Timeline != s.Timeline }); index >= 0 {
+		return s.ClosedGenerations[index].Timeline
+	}
+	return 0
+}
+
 func (g ClosedGeneration) buildKey(channelName string) Key {
 	return Key{Channel: channelName, Timeline: g.Timeline, Generation: g.Generation}
 }

@@ -27,6 +27,8 @@ type WriterInfo struct {
 	Channel   string
 	ChannelID uint64
 	Timeline  media.TimelineID
+	// PreviousTimeline is the one before Timeline if the window still has it, and otherwise 0.
+	PreviousTimeline media.TimelineID
 	// ChannelFirstSequence is that of the State.
 	ChannelFirstSequence uint64
 	// FirstSequence is the media sequence number at which the timeline starts.
@@ -117,6 +119,7 @@ func (c *channel) startWriter(fencedDuration time.Duration) {
 			Channel: c.name, ChannelID: state.ChannelID, Timeline: state.Timeline, FirstSequence: state.FirstSequence, Last: last,
 			ChannelFirstSequence: state.ChannelFirstSequence, ClockOffsets: c.node.listClockOffsets(), Region: state.Region, FencedDuration: fencedDuration,
 			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Broadcast: state.Broadcast, ProcessClocks: c.node.listProcessClocks(),
+			PreviousTimeline: state.findPreviousTimeline(),
 		},
 		node: c.node, channel: c, newestStreamKeyID: state.StreamKeyID, newestSource: state.Source, isUnlisted: state.Phase == PhaseUnlisted,
 		queueStart: state.FirstIndex, committedCount: state.FirstIndex, lastCommitted: last, lastAppended: last,

@@ -10,8 +10,10 @@
 **Fix.** A collected chunk stays until its upload, or until a write finds the spool full. That write evicts one: first of those whose archiver is connected, and then of those whose archiver has left.
 They do not count towards the half that a peer's copies may fill. A drain gives them to a peer, after the chunks that no archiver has. The threshold is gone.
 
-The first design let a chunk lose that mark when its archiver's connection ended. Archivers that restarted would then have left a full spool of chunks that they had themselves.
+A chunk stays evictable after its archiver's connection has ended. Otherwise archivers that restart would leave a full spool of chunks that they have themselves.
 The old code had this fault with half of the spool, and lost 17 segments in the second test below.
+
+**Result.** The case above, with spools that were 66 to 70% full, recorded 3,238 of 3,238 listed segments in one run.
 
 **Rejected, on paper.** A collection by both archivers doubles the load that already suspends channels, and helps only once the origin's spool is full, which P6 excludes.
 

@@ -14,7 +14,15 @@ by the dates. A writer sets that field only with the lost timeline's lists. An e
 
 **Result.** With separate processes, 7 of 7 parts were served, against 0 of 8 before, in one run each.
 
-**Cost.** An archiver of `e70ce452` still joins the two timelines, so a recording can lack its mark if two regions are lost in turn while the origins are upgraded and the archivers are not.
+**A regression.** An archiver of `e70ce452` still joined the two timelines, because the window, or a spooled segment's `PreviousSequence`, made them neighbours. This was found by reading. With separate processes,
+upgraded origins and such archivers, 18 listed parts were lost, and the replay had no gap and a `missing_segment_count` of 0.
+
+Reports now say that their archiver proves continuity. For 10 minutes after one that does not, and until its first report, an origin with a region passes only the writer's timeline and the one before to the
+fan-out tree. Its spool still takes the earlier ones, and never names them as a predecessor. Filtering by subscription was rejected: that release's archivers and relays look alike, and the history arrives before
+the first record that would show the writer's timeline. With the fix, the same case had a marked gap in 2 of 2 runs.
+
+**Cost.** For that time, the first region's parts get 503 after a second loss, as in `e70ce452`. An archiver of that release which stays subscribed through both losses, or which returns within the window
+after an absence of over 10 minutes, can still join the timelines. The first also happens with that release's origins.
 
 **Tests.** `TestFirstTimelineIsServedAfterASecondRegionIsLost` in the simulation. `TestWriterServesNothingFromBeforeATimelineThatItLacks` asserted the removal itself. Two tests replace it, with what that
-protected: `TestWriterProvesNoEndAcrossATimelineThatItLacks`, and the archive's `TestTimelineThatAWindowSkipsIsMarkedAndFilled`.
+protected: `TestWriterProvesNoEndAcrossATimelineThatItLacks`, and the archive's `TestTimelineThatAWindowSkipsIsMarkedAndFilled`. `origin_timelines_test.go` in `internal/archive/archiver` has the regression.

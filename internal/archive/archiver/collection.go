@@ -50,6 +50,8 @@ type spoolMessage struct {
 	// reportsUpload, in typeRemove, asks the origin to retain the file until a report names it in uploadedKeys.
 	reportsUpload bool
 	uploadedKeys  []string
+	// provesContinuity, in a report, says that the archiver marks a timeline that a window skips. The fifth release does not.
+	provesContinuity bool
 }
 
 func (m *spoolMessage) visitFields(f *codec.Fields) {
@@ -66,6 +68,7 @@ func (m *spoolMessage) visitFields(f *codec.Fields) {
 	codec.Int(f, 8, &m.fetchDelay)
 	f.Bool(9, &m.reportsUpload)
 	f.TextList(10, &m.uploadedKeys)
+	f.Bool(11, &m.provesContinuity)
 }
 
 func sendRequest(conn *wire.Conn, messageType wire.MessageType, request spoolMessage, file ...[]byte) (answer spoolMessage, payload []byte, err error) {
@@ -136,7 +139,7 @@ func (a *Archiver) followOrigin(ctx context.Context, origin topology.Node) error
 	for {
 		nextReportAt := time.Now().Add(reportInterval)
 		report := a.buildReport(slices.Concat((*a.namesByParent.Load())[origin.Name], answer.channelNames))
-		report.uploadedKeys = collected.takeUploadedKeys()
+		report.uploadedKeys, report.provesContinuity = collected.takeUploadedKeys(), true
 		var err error
 		if answer, _, err = sendRequest(conn, typeReport, report); err != nil {
 			return err

@@ -57,6 +57,8 @@ type writtenChannel struct {
 	channel archive.Channel
 	// firstSequence is above the records of a deleted channel of the same name.
 	firstSequence uint64
+	// adjacentTimelines is the result of listAdjacentTimelines for the last writer.
+	adjacentTimelines []media.TimelineID
 	// lastSequence is that of the newest record.
 	lastSequence uint64
 	// isWithdrawn reports that the writer has stopped, so that no further record or payload arrives.
@@ -124,7 +126,9 @@ func (c *writtenChannel) linkSegments() {
 		segment.isClosed = segment.isClosed || last.NextPosition().Part == 0
 		if index+1 < len(c.segments) {
 			next := c.segments[index+1]
-			next.previousSequence = max(next.previousSequence, segment.sequence)
+			if next.timeline == segment.timeline || !c.isEarlierTimeline(segment.timeline) {
+				next.previousSequence = max(next.previousSequence, segment.sequence)
+			}
 			segment.isClosed = segment.isClosed || next.timeline == segment.timeline && next.records[0].Index == last.Index+1
 		}
 	}

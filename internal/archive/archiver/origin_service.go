@@ -74,7 +74,7 @@ func (s *OriginSpool) RegisterServices(server *wire.Server) {
 			switch received.Type {
 			case typeReport:
 				s.releaseChunks(ctx, retained, request.uploadedKeys)
-				answer = s.applyReport(conn, request.channels)
+				answer = s.applyReport(conn, request)
 			case typeFetch:
 				if fetched, file = s.readOldestChunk(ctx, conn, request.channelID); fetched != nil {
 					answer.key, answer.fetchDelay = fetched.key, s.paceFetch(len(file))
@@ -95,12 +95,14 @@ func (s *OriginSpool) RegisterServices(server *wire.Server) {
 	})
 }
 
-func (s *OriginSpool) applyReport(conn *wire.Conn, reports []channelCoverage) (answer spoolMessage) {
+func (s *OriginSpool) applyReport(conn *wire.Conn, request spoolMessage) (answer spoolMessage) {
 	answer.isDraining = s.IsDraining()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.reportedAt = time.Now()
-	for _, report := range reports {
+	if s.reportedAt = time.Now(); !request.provesContinuity {
+		s.legacyReportedAt = s.reportedAt
+	}
+	for _, report := range request.channels {
 		for _, written := range s.channels[report.name] {
 			written.addReport(report.coverage)
 		}

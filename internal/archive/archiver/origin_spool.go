@@ -80,8 +80,9 @@ type OriginSpool struct {
 	// collected has, by channel ID, the entries that an archiver has spooled and not uploaded. Those without isRetained are in queues too.
 	collected map[uint64][]*spoolEntry
 	// channels has an element for each channel ID of a name, and one for its stored tail. Only the last can have a writer.
-	channels   map[string][]*writtenChannel
-	reportedAt time.Time
+	channels map[string][]*writtenChannel
+	// reportedAt is the time of the last report, and legacyReportedAt of the last without provesContinuity.
+	reportedAt, legacyReportedAt time.Time
 	// nextFetchAt is when the pace allows the next chunk to be collected.
 	nextFetchAt time.Time
 	// uncopied has the entries that no other origin is known to have: those that this process has built, or all in a drain.
@@ -138,7 +139,7 @@ func (s *OriginSpool) StartChannel(writer partlog.WriterInfo) {
 		written = &writtenChannel{name: writer.Channel, channel: channel}
 		s.channels[writer.Channel] = append(s.channels[writer.Channel], written)
 	}
-	written.firstSequence, written.isWithdrawn = writer.ChannelFirstSequence, false
+	written.firstSequence, written.adjacentTimelines, written.isWithdrawn = writer.ChannelFirstSequence, listAdjacentTimelines(writer), false
 }
 
 // findNewestChannel requires the mutex.
@@ -157,7 +158,9 @@ func (s *OriginSpool) Publish(channelName string, record *media.Record) {
 
 // Backfill implements replication.Sink.
 func (s *OriginSpool) Backfill(channelName string, records []*media.Record) {
-	s.Sink.Backfill(channelName, records)
+	if served := s.selectWindowRecords(channelName, records); len(served) > 0 {
+		s.Sink.Backfill(channelName, served)
+	}
 	s.holdRecords(channelName, records...)
 }
 
