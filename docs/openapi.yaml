@@ -927,6 +927,7 @@ components:
                   properties:
                     id: { type: string }
                     labels: { type: object, additionalProperties: { type: string } }
+                    sequence: { type: integer, description: A media sequence number above those of earlier broadcasts }
               retention_revisions:
                 type: object
                 description: The number of changes of each of these settings, by which a restore recognizes later ones in the archive

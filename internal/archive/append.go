@@ -107,7 +107,7 @@ func (r *Recording) Append(ctx context.Context, batch Batch) (next *Recording, i
 			return err
 		} else if !isChanged {
 			return errUnchanged
-		} else if err := next.adoptLabels(ctx, batch.Channel.SelectLabels(r.ID.BroadcastID)); err != nil {
+		} else if err := next.adoptLabels(ctx, batch.Channel.SelectLabels(r.ID.BroadcastID, sources[0].Records[0].Sequence)); err != nil {
 			return err
 		} else if next.isUnregistered() {
 			return next.register(ctx, batch.Channel)

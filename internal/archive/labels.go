@@ -28,9 +28,9 @@ func formatLabelPrefix(selector string) string {
 	return fmt.Sprintf("%s%x/", labelPrefix, hash[:8])
 }
 
-// SelectLabels returns the first labels that the channel had during a broadcast, however late a node asks.
-func (c Channel) SelectLabels(broadcastID media.TimelineID) metadata.Labels {
-	if labels := c.BroadcastLabels.FindLabels(broadcastID); labels != nil {
+// SelectLabels returns the first labels that the channel had during a broadcast, however late a node asks. sequence is one of the broadcast's.
+func (c Channel) SelectLabels(broadcastID media.TimelineID, sequence uint64) metadata.Labels {
+	if labels := c.BroadcastLabels.FindLabels(broadcastID, sequence); labels != nil {
 		return labels
 	}
 	return c.Labels

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"net/http"
 
 	"vaselka/internal/archive"
@@ -50,7 +51,8 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 			if err != nil {
 				return entry.Value, err
 			}
-			entry.Value.ReplaceLabels(*patch.Labels, state.Value.BroadcastID())
+			// Between broadcasts, the limit is the last number that was used.
+			entry.Value.ReplaceLabels(*patch.Labels, state.Value.BroadcastID(), cmp.Or(state.Value.FirstSequence, state.Value.SequenceLimit))
 		}
 		if err := settings.Validate(); err != nil {
 			return entry.Value, newError(http.StatusBadRequest, "%v", err)

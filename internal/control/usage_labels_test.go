@@ -54,6 +54,31 @@ func TestUsageKeepsTheLabelsOfItsBroadcast(t *testing.T) {
 	})
 }
 
+func TestChangeOfLabelsKeepsThoseOfEarlierBroadcasts(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f, ctx := newArchiveFixture(t), t.Context()
+		f.createRecordedChannel(t, "shop")
+		// Broadcast N has the sequence numbers from 100 N to 100 N + 50.
+		for _, change := range []struct {
+			seller    string
+			latestID  media.TimelineID
+			numbering partlog.Numbering
+		}{{"first", 0, partlog.Numbering{}}, {"second", 2, partlog.Numbering{FirstSequence: 200, SequenceLimit: 9000}}, {"third", 4, partlog.Numbering{SequenceLimit: 450}}} {
+			f.writeState(t, partlog.State{Broadcast: partlog.Broadcast{Phase: partlog.PhaseLive, ID: change.latestID}, Numbering: change.numbering})
+			_, err := f.client.UpdateSettings(ctx, "shop", admin.SettingsPatch{Labels: &metadata.Labels{"seller": change.seller}})
+			require.NoError(t, err)
+		}
+		entry, err := f.Channels.Get(ctx, "shop")
+		require.NoError(t, err)
+		channel := archive.DescribeChannel(entry)
+		for id, expected := range map[media.TimelineID]string{1: "first", 2: "first", 3: "second", 4: "second", 5: "third"} {
+			assert.Equal(t, expected, channel.SelectLabels(id, uint64(id)*100+50)["seller"], id)
+		}
+		assert.Equal(t, "third", channel.SelectLabels(media.NewTimelineID(1, 6), 100)["seller"], "numbers can fall in a recovery")
+	})
+}
+
 func TestChangeOfLabelsKeepsThoseOfTheLatestBroadcast(t *testing.T) {
 	t.Parallel()
 	memnet.RunTest(t, func(t *testing.T) {
@@ -72,7 +97,7 @@ func TestChangeOfLabelsKeepsThoseOfTheLatestBroadcast(t *testing.T) {
 		setSeller("third", 1)
 		channel := setSeller("fourth", 2)
 		for id, expected := range map[media.TimelineID]string{1: "first", 2: "third", 3: "fourth"} {
-			assert.Equal(t, expected, channel.SelectLabels(id)["seller"], id)
+			assert.Equal(t, expected, channel.SelectLabels(id, 0)["seller"], id)
 		}
 		for id := range media.TimelineID(10) {
 			channel = setSeller(id.String(), 3+id)

@@ -20,6 +20,10 @@ The tester also noted that recordings without labels left the filter once etcd f
 **Webhooks** took their labels from an index in memory, which was empty after a start, and lacked deleted channels. The sender now uses its cache only if that is current and older than the event.
 Otherwise it reads the channel at the event's revision, or its last state. Labels in the outbox itself would add up to 10 kB to each of 25 bids a second.
 
-**Remains.** A delayed event needed [another fix](state-603-late-webhook-has-later-labels.md). A change keeps the labels of the latest broadcast only, so the one before it loses its own if none of it was spooled or uploaded by then.
+**Remains.** A delayed event needed [another fix](state-603-late-webhook-has-later-labels.md).
+
+**Earlier broadcasts.** A change kept the labels of the latest broadcast only, so the one before it lost its own if none of it was spooled or uploaded by then. The entry now has a media sequence number of
+that broadcast, and an unlisted broadcast takes the first entry above its own numbers. Only entries of its stream count, because numbers can fall in a recovery. Dates would compare two origins' clocks.
+A show still takes later labels if they change during more than three further shows before any node has written a chunk of it.
 
 **Tests.** `internal/control/usage_labels_test.go` and `internal/archive/archiver/labels_test.go`.

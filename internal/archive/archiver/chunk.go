@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"vaselka/internal/archive"
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
 )
@@ -102,7 +103,10 @@ func (c *chunk) visitFields(f *codec.Fields) {
 			f.Fail("a segment has no record")
 		}
 	})
-	labels := c.Channel.SelectLabels(c.broadcastID)
+	var labels metadata.Labels
+	if !f.IsDecoding() && len(c.Segments) > 0 {
+		labels = c.Channel.SelectLabels(c.broadcastID, c.Segments[0].Records[0].Sequence)
+	}
 	if archive.VisitLabels(f, 50, &labels); f.IsDecoding() {
 		c.Channel.Labels = labels
 	}

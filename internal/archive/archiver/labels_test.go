@@ -32,6 +32,32 @@ func TestRecordingHasTheLabelsOfItsStartWhoeverUploadsFirst(t *testing.T) {
 	}
 }
 
+func TestRecordingKeepsItsLabelsIfTheyChangeDuringTheNextBroadcast(t *testing.T) {
+	for _, hasLateArchivers := range []bool{false, true} {
+		runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
+			first := metadata.Labels{"seller": "first"}
+			c.update(func() { c.channel.Labels = first })
+			origin.start(1 << 30)
+			c.startNodes(c.nodes...)
+			if time.Sleep(time.Second); hasLateArchivers {
+				c.killArchivers()
+			}
+			c.broadcastFor(600 * time.Millisecond)
+			c.update(func() {
+				c.channel.Labels = metadata.Labels{"seller": "second"}
+				c.channel.BroadcastLabels = metadata.BroadcastLabels{{ID: testID.BroadcastID + 1, Labels: first, Sequence: 200}}
+			})
+			c.endBroadcast()
+			if time.Sleep(30 * time.Second); hasLateArchivers {
+				c.releaseChannel()
+				c.startNodes(c.nodes...)
+			}
+			time.Sleep(30 * time.Second)
+			require.Equal(t, first, c.readRecording().Labels)
+		})
+	}
+}
+
 func TestArchiveKeepsTheLastLabelsOfARecordedChannel(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.recordShortBroadcast()

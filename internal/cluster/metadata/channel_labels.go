@@ -60,26 +60,37 @@ func (l Labels) MatchesAll(selectors []string) bool {
 type LabeledBroadcast struct {
 	ID     media.TimelineID `json:"id,string"`
 	Labels Labels           `json:"labels"`
+	// Sequence is a media sequence number of the broadcast, or 0. The earlier broadcasts of its stream are below it, and the later ones are not.
+	Sequence uint64 `json:"sequence,omitempty"`
 }
 
 // BroadcastLabels has the last broadcasts during or after which a channel's labels were replaced, from the oldest.
 type BroadcastLabels []LabeledBroadcast
 
-// FindLabels returns nil unless the broadcast is listed.
-func (b BroadcastLabels) FindLabels(id media.TimelineID) Labels {
-	for _, broadcast := range b {
-		if broadcast.ID == id {
-			return broadcast.Labels
-		}
-	}
-	return nil
+func (b BroadcastLabels) findIndex(id media.TimelineID) int {
+	return slices.IndexFunc(b, func(broadcast LabeledBroadcast) bool { return broadcast.ID == id })
 }
 
-// ReplaceLabels keeps the present labels for the channel's latest broadcast, unless it has earlier ones or latestID is 0.
-func (c *Channel) ReplaceLabels(labels Labels, latestID media.TimelineID) {
-	if previous := c.Settings.Labels; latestID != 0 && len(previous) > 0 && !maps.Equal(previous, labels) && c.BroadcastLabels.FindLabels(latestID) == nil {
+// FindLabels returns the labels that the first change after a broadcast's start has replaced, or nil. sequence is one of the broadcast's.
+func (b BroadcastLabels) FindLabels(id media.TimelineID, sequence uint64) Labels {
+	index := b.findIndex(id)
+	if index < 0 {
+		index = slices.IndexFunc(b, func(later LabeledBroadcast) bool {
+			return later.ID.GetStreamID() == id.GetStreamID() && sequence < later.Sequence
+		})
+	}
+	if index < 0 {
+		return nil
+	}
+	return b[index].Labels
+}
+
+// ReplaceLabels keeps the present labels for the channel's latest broadcast and those before it, unless it has earlier ones or latestID is 0.
+// sequence is LabeledBroadcast.Sequence.
+func (c *Channel) ReplaceLabels(labels Labels, latestID media.TimelineID, sequence uint64) {
+	if previous := c.Settings.Labels; latestID != 0 && len(previous) > 0 && !maps.Equal(previous, labels) && c.BroadcastLabels.findIndex(latestID) < 0 {
 		kept := c.BroadcastLabels[max(len(c.BroadcastLabels)+1-maxLabeledBroadcastCount, 0):]
-		c.BroadcastLabels = append(slices.Clip(kept), LabeledBroadcast{latestID, previous})
+		c.BroadcastLabels = append(slices.Clip(kept), LabeledBroadcast{latestID, previous, sequence})
 	}
 	c.Settings.Labels = labels
 }
