@@ -171,15 +171,24 @@ func (j *janitor) applyRetention(ctx context.Context, recording *archive.Recordi
 
 // findInterruptionTime returns when an open recording whose broadcast is over counts as interrupted, and zero for any other.
 func (j *janitor) findInterruptionTime(ctx context.Context, recording *archive.Recording, channelName string) (time.Time, error) {
-	if recording.IsEnded || time.Since(j.findOldestChunkTime()) > gapDelay || !j.backlog.getOfferTime(recording.ID.ChannelID).IsZero() {
+	if recording.IsEnded {
 		return time.Time{}, nil
 	}
+	isDeleted := j.FindChannel(channelName).ID != recording.ID.ChannelID
 	interruptionTime := recording.GetAppendTime().Add(interruptionDelay)
+	if isDeleted { // No host can return, so only the other archiver's spool can have more.
+		interruptionTime = recording.GetAppendTime().Add(gapDelay)
+	}
+	if offeredAt := j.backlog.getOfferTime(recording.ID.ChannelID); isDeleted && !offeredAt.IsZero() {
+		return j.agreedTime.Add(max(gapDelay-time.Since(offeredAt), 0) + janitorInterval), nil
+	} else if !offeredAt.IsZero() || time.Since(j.findOldestChunkTime()) > gapDelay {
+		return time.Time{}, nil
+	}
 	// A node that has just started has not yet collected the origins' spools.
 	if delay := gapDelay - time.Since(j.startedAt); delay > 0 && interruptionTime.Before(j.agreedTime.Add(delay)) {
 		interruptionTime = j.agreedTime.Add(delay)
 	}
-	if j.FindChannel(channelName).ID != recording.ID.ChannelID || !j.isBroadcasting[channelName] {
+	if isDeleted || !j.isBroadcasting[channelName] {
 		return interruptionTime, nil
 	} else if interruptionTime.After(j.agreedTime) {
 		return time.Time{}, nil

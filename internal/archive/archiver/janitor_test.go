@@ -134,3 +134,23 @@ func TestReopenedRecordingIsInterruptedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestRecordingOfADeletedChannelEndsSoonAfterTheArchiversHaveCollectedIt(t *testing.T) {
+	for absence := time.Minute; absence < 2*time.Minute; absence += 10 * time.Second {
+		runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
+			origin.start(1 << 30)
+			c.startNodes(c.nodes...)
+			c.broadcastFor(10 * time.Second)
+			c.killArchivers()
+			c.broadcastFor(20 * time.Second)
+			origin.stopWriter()
+			c.update(func() { c.channel, c.isAbsent = archive.Channel{}, true })
+			time.Sleep(absence)
+			c.startNodes(c.nodes...)
+			time.Sleep(30 * time.Second)
+			recording := c.readRecording()
+			require.Equal(t, archive.EndInterrupted, recording.EndReason)
+			require.Equal(t, 30*time.Second, recording.SumUsage().Duration)
+		})
+	}
+}
