@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -105,11 +106,19 @@ func (a *API) validateOutput(output metadata.Output, others []metadata.Output) e
 
 // modifyOutputs passes modify a copy of the outputs of the request's channel.
 func (a *API) modifyOutputs(request *http.Request, modify func([]metadata.Output) ([]metadata.Output, error)) (outputsEntry, error) {
+	return a.modifyOutputsEntry(request, func(entry outputsEntry) (_ metadata.ChannelOutputs, err error) {
+		entry.Value.Outputs, err = modify(slices.Clone(entry.Value.Outputs))
+		return entry.Value, err
+	})
+}
+
+// modifyOutputsEntry passes modify the entry of the request's channel, without the value of an earlier channel of its name.
+func (a *API) modifyOutputsEntry(request *http.Request, modify func(outputsEntry) (metadata.ChannelOutputs, error)) (outputsEntry, error) {
 	channel, err := a.findChannel(request)
 	if err != nil {
 		return outputsEntry{}, err
 	}
-	return a.Outputs.Update(request.Context(), channel.Key, func(entry outputsEntry) (_ metadata.ChannelOutputs, err error) {
+	return a.Outputs.Update(request.Context(), channel.Key, func(entry outputsEntry) (metadata.ChannelOutputs, error) {
 		if entry.Value.ChannelID != channel.Value.ID {
 			// The entry may be that of a channel which has replaced this one meanwhile.
 			if current, err := a.Channels.Get(request.Context(), channel.Key); err != nil || current.Value.ID != channel.Value.ID {
@@ -117,8 +126,7 @@ func (a *API) modifyOutputs(request *http.Request, modify func([]metadata.Output
 			}
 			entry.Value = metadata.ChannelOutputs{ChannelID: channel.Value.ID}
 		}
-		entry.Value.Outputs, err = modify(slices.Clone(entry.Value.Outputs))
-		return entry.Value, err
+		return modify(entry)
 	})
 }
 
@@ -160,16 +168,28 @@ func (a *API) updateOutput(request *http.Request, patch admin.OutputPatch) (admi
 func (a *API) deleteOutput(request *http.Request) error {
 	request, cancel := withResponseDeadline(request)
 	defer cancel()
-	entry, err := a.modifyOutputs(request, func(outputs []metadata.Output) ([]metadata.Output, error) {
-		if index := findOutput(outputs, request.PathValue("id")); index >= 0 {
-			return slices.Delete(outputs, index, index+1), nil
+	id := request.PathValue("id")
+	var previous outputsEntry
+	entry, err := a.modifyOutputsEntry(request, func(entry outputsEntry) (metadata.ChannelOutputs, error) {
+		previous = entry
+		index := findOutput(entry.Value.Outputs, id)
+		if index < 0 {
+			return entry.Value, errUnknownOutput
 		}
-		return nil, errUnknownOutput
+		entry.Value.Outputs = slices.Delete(slices.Clone(entry.Value.Outputs), index, index+1)
+		if stopping := (metadata.StoppingOutput{ID: id, RelayName: entry.Value.Relay.Name}); stopping.RelayName != "" && !slices.Contains(entry.Value.Stopping, stopping) {
+			entry.Value.Stopping = append(slices.Clone(entry.Value.Stopping), stopping)
+		}
+		return entry.Value, nil
 	})
-	if err != nil {
+	if errors.Is(err, errUnknownOutput) {
+		entry = previous // A repeated request learns whether it is still pending.
+	} else if err != nil {
 		return err
 	}
-	return a.waitForRelay(request.Context(), entry.Value.Relay, entry.Revision)
+	return cmp.Or(a.waitForNodeCaches(request.Context(), entry.Revision, func(node admin.Node) bool {
+		return slices.Contains(entry.Value.Stopping, metadata.StoppingOutput{ID: id, RelayName: node.Name})
+	}), err)
 }
 
 func (a *API) waitForRelay(ctx context.Context, relay metadata.Process, revision int64) error {

@@ -149,12 +149,15 @@ func (a *outputAssigner) selectRelay(entry outputsEntry) metadata.Process {
 
 // updateEntry writes an entry's changes together with their events, so each is announced once.
 func (a *outputAssigner) updateEntry(ctx context.Context, writes *errgroup.Group, entry outputsEntry) {
-	if len(entry.Value.Outputs) == 0 || a.Channels.Cached(entry.Key).Value.ID != entry.Value.ChannelID {
+	if isEmptyEntry(entry) || a.Channels.Cached(entry.Key).Value.ID != entry.Value.ChannelID {
 		writes.Go(func() error { return a.deleteUnusedEntry(ctx, entry) })
 		return
 	}
 	next, batch := entry.Value, storedBatch{EventBatch: replication.EventBatch{ChannelID: entry.Value.ChannelID}}
 	next.Relay, next.Outputs = a.selectRelay(entry), slices.Clone(next.Outputs)
+	next.Stopping = slices.DeleteFunc(slices.Clone(next.Stopping), func(stopping metadata.StoppingOutput) bool {
+		return a.hasRelayApplied(stopping.RelayName, entry.Revision)
+	})
 	for index, output := range next.Outputs {
 		eventType := outputEvents[a.findOutputHealth(entry, output.ID).State]
 		isRedundant := eventType == "" || eventType == output.AnnouncedEvent || eventType == admin.EventOutputStopped && output.AnnouncedEvent == ""
@@ -168,7 +171,7 @@ func (a *outputAssigner) updateEntry(ctx context.Context, writes *errgroup.Group
 			BroadcastID: a.States.Cached(entry.Key).Value.BroadcastID().String(), Time: time.Now().UTC().Truncate(time.Millisecond), Output: new(a.describeOutput(entry, output)),
 		})
 	}
-	if next.Relay == entry.Value.Relay && len(batch.Webhooks) == 0 {
+	if next.Relay == entry.Value.Relay && len(next.Stopping) == len(entry.Value.Stopping) && len(batch.Webhooks) == 0 {
 		return
 	}
 	writes.Go(func() error {
@@ -185,10 +188,23 @@ func (a *outputAssigner) updateEntry(ctx context.Context, writes *errgroup.Group
 	})
 }
 
+func isEmptyEntry(entry outputsEntry) bool {
+	return len(entry.Value.Outputs)+len(entry.Value.Stopping) == 0
+}
+
+// hasRelayApplied reports whether a relay's cache includes revision, or the relay has been removed.
+func (a *API) hasRelayApplied(name string, revision int64) bool {
+	if report := a.GetReport(name); report != nil {
+		return report.CacheRevision >= revision
+	}
+	_, isRegistered := a.Directory.FindNode(name)
+	return !isRegistered && a.Roster.IsCurrent() && !a.Roster.Cached(string(topology.RoleRelay)+"/"+name).Exists()
+}
+
 // deleteUnusedEntry reads the channel, because the cache of channels may be older than the entry.
 func (a *outputAssigner) deleteUnusedEntry(ctx context.Context, entry outputsEntry) error {
 	channel, err := a.Channels.Get(ctx, entry.Key)
-	if err == nil && (len(entry.Value.Outputs) == 0 || channel.Value.ID != entry.Value.ChannelID) {
+	if err == nil && (isEmptyEntry(entry) || channel.Value.ID != entry.Value.ChannelID) {
 		_, err = a.Outputs.CompareAndDelete(ctx, entry.Key, entry.Revision)
 	}
 	return err

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
+	"net/http"
 	"net/netip"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
@@ -126,5 +129,51 @@ func TestOutputsMoveOnlyFromARelayThatDoesNotWork(t *testing.T) {
 			types = append(types, batch.Value.listWebhooks(batch.Key)[0].Type)
 		}
 		require.Equal(t, []string{admin.EventOutputLive, admin.EventOutputFailed, admin.EventOutputStopped}, types)
+	})
+}
+
+func TestRepeatedDeletionOfAnOutputWaitsForItsRelay(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f, ctx := newFixture(t), t.Context()
+		f.startBroadcast(t)
+		for _, id := range []string{"first", "last"} {
+			_, err := f.client.CreateOutput(ctx, "shop", admin.OutputRequest{ID: id, URL: "rtmp://target.test/app/" + id})
+			require.NoError(t, err)
+		}
+		for _, name := range []string{"relay-1", "relay-2"} {
+			f.registerNode(t, name, topology.RoleRelay)
+			f.reports[name] = &status.Report{CacheRevision: math.MaxInt64}
+		}
+		assigner := &outputAssigner{API: f.API, sender: NewWebhookSender(WebhookConfig{Etcd: f.Channels.GetClient(), CheckEtcdSpace: func() error { return nil }})}
+		runAssigner := func() metadata.ChannelOutputs {
+			for range 2 * relayTimeout / outputCheckInterval {
+				time.Sleep(outputCheckInterval)
+				var writes errgroup.Group
+				assigner.observeRelays(f.Outputs.ListCached())
+				for _, entry := range f.Outputs.ListCached() {
+					assigner.updateEntry(ctx, &writes, entry)
+				}
+				require.NoError(t, writes.Wait())
+			}
+			return f.Outputs.Cached("shop").Value
+		}
+		cutOffName := runAssigner().Relay.Name
+		delete(f.reports, cutOffName)
+		requirePending := func() {
+			t.Helper()
+			require.True(t, admin.IsPending(f.client.DeleteOutput(ctx, "shop", "first")))
+		}
+		requirePending()
+		require.NotContains(t, []string{"", cutOffName}, runAssigner().Relay.Name)
+		requirePending()
+		require.NoError(t, f.client.DeleteOutput(ctx, "shop", "last"), "the successor has this one")
+		runAssigner()
+		requirePending()
+		assertStatus(t, http.StatusNotFound, f.client.DeleteOutput(ctx, "shop", "unknown"))
+
+		f.reports[cutOffName] = &status.Report{CacheRevision: math.MaxInt64}
+		assertStatus(t, http.StatusNotFound, f.client.DeleteOutput(ctx, "shop", "first"))
+		require.Zero(t, runAssigner())
 	})
 }

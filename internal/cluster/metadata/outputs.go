@@ -16,6 +16,14 @@ type ChannelOutputs struct {
 	Outputs   []Output `json:"outputs"`
 	// Relay is the process that sends all of them. It is zero while the channel has no broadcast.
 	Relay Process `json:"relay,omitzero"`
+	// Stopping has the deleted outputs whose relays may still send them.
+	Stopping []StoppingOutput `json:"stopping,omitempty"`
+}
+
+// StoppingOutput names a deleted output, and the relay that had it.
+type StoppingOutput struct {
+	ID        string `json:"id"`
+	RelayName string `json:"relay"`
 }
 
 // Process identifies one run of a node.
