@@ -140,7 +140,7 @@ func (n *Node) Tick() {
 		n.pingedAt = now
 		n.pingPeers()
 		n.updateRegionArbiters()
-		n.adjustSuspensions()
+		n.resumeChannels()
 		n.relocateChannels()
 		n.adoptAbandonedChannels()
 		n.endUnusedWatches()

@@ -34,10 +34,15 @@ type saturation struct {
 	sampledAt time.Duration
 	// timelyCount is the number of consecutive samples without a stall or a wait.
 	timelyCount int
+	// timelyAt is the time of the last such sample. lateness is the sum of both delays of the newest sample.
+	timelyAt, lateness time.Duration
 	// stalls are the last periods in which the process did not run, newest first.
 	stalls [stallCount]delay
 	// delay is the time that work waits at this node: the median of samples, or what the stalls cause.
 	delay time.Duration
+	// backlogDelay is delay without the stalls between which the node has caught up, since less work would not shorten those.
+	// backloggedAt is the last time at which it was at least busyDelay.
+	backlogDelay, backloggedAt time.Duration
 	// peakDelays holds the highest delay of the current period and of the previous one, or 0 if that was below busyDelay.
 	peakDelays    [2]time.Duration
 	periodStartAt time.Duration
@@ -55,22 +60,26 @@ type saturation struct {
 // node. It must be called for a timer of TickInterval, or never.
 func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
 	now, s := n.readClock(), &n.saturation
-	copy(s.samples[1:], s.samples[:])
-	s.tickCount, s.sampledAt = 0, now
-	if s.samples[0] = taskDelay; timerDelay >= TickInterval {
+	s.addSample(timerDelay, taskDelay)
+	if s.tickCount, s.sampledAt = 0, now; timerDelay >= TickInterval {
 		copy(s.stalls[1:], s.stalls[:])
 		s.stalls[0] = delay{now - taskDelay - timerDelay, now - taskDelay}
 	}
 	if s.timelyCount++; max(timerDelay/2, taskDelay) >= busyDelay {
 		s.timelyCount = 0
+	} else {
+		s.timelyAt = now
 	}
 	n.stalls.record(timerDelay, now)
-	if n.shedding.suspendedCount > 0 { // Processes that share cores wait in the kernel, and would each resume channels until all are late.
-		s.samples[0] += timerDelay
-	}
 	sorted := s.samples
 	median := selectMedian(sorted[:])
 	s.delay = max(median, s.calculateStallDelay(now-taskDelay))
+	if s.backlogDelay = s.delay; s.timelyAt > s.stalls[1].end {
+		s.backlogDelay = median
+	}
+	if s.backlogDelay >= busyDelay {
+		s.backloggedAt = now
+	}
 	if median >= SaturatedDelay || s.delay >= SaturatedDelay && timerDelay >= TickInterval {
 		s.saturatedUntil = now
 	}
@@ -85,13 +94,27 @@ func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
 	} else if now-s.busyAt > max(s.busyAt-s.busySince, pingInterval) {
 		s.peakDelays = [2]time.Duration{} // A burst must not slow a failover for longer than it has lasted.
 	}
-	if s.delay < SaturatedDelay/2 || s.timelyCount >= caughtUpCount && median < SaturatedDelay/2 && !n.isSaturated() {
+	if s.delay < SaturatedDelay/2 || s.timelyCount >= caughtUpCount && median < SaturatedDelay/2 {
 		s.saturatedSince = 0
 	} else if s.delay >= SaturatedDelay && s.saturatedSince == 0 {
 		s.saturatedSince, s.priorStall = now, n.stalls.expected
 	}
 	n.updateCPUState()
 	n.updateCommonDelay()
+	n.suspendChannels()
+}
+
+// addSample adds the wait for a core to taskDelay. A process that shares its cores has that wait at each wakeup, whereas a stall
+// follows a timely one.
+func (s *saturation) addSample(timerDelay, taskDelay time.Duration) {
+	coreDelay := min(timerDelay, s.lateness)
+	s.lateness = timerDelay + taskDelay
+	// The wait has displaced the samples of its time, without which the median would follow a growing delay seconds late.
+	count := min(1+int(coreDelay/TickInterval), delaySampleCount)
+	copy(s.samples[count:], s.samples[:])
+	for index := range count {
+		s.samples[index] = coreDelay + taskDelay
+	}
 }
 
 // observeOverdueSample runs at each tick. Ticks pass the queue, so they show a growing delay long before its samples arrive.

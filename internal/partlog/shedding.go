@@ -21,6 +21,8 @@ const (
 	// One step suspends a share of the running writers, or resumes a share of all.
 	minSuspendedShare, maxSuspendedShare = 0.125, 0.5
 	minResumedShare, maxResumedShare     = 0.01, 0.1
+	// growthShare of the running writers is the step of a node without spare CPU time.
+	growthShare = 0.05
 	// marginShare of the channels that have saturated the node stay suspended, for at most maxMarginDuration.
 	marginShare, maxMarginDuration = 0.05, 30 * time.Second
 	// minRunningCount channels cost too little to be the cause of an overload.
@@ -85,8 +87,10 @@ type shedding struct {
 	// marginCount, unless it is 0, is a little below the number of running channels to which resumptions led before the last suspension.
 	// More run only after ProgressTimeout of spare CPU time, since they would be suspended again.
 	marginCount int
-	// resumedShare grows while resumptions leave spare CPU time.
+	// resumedShare doubles while resumptions leave spare CPU time.
 	resumedShare float64
+	// resumedFraction is the part of a channel that earlier steps have left over.
+	resumedFraction float64
 	// hasUrgentTakeovers reports that a channel had hasUrgentTakeover at the last tick. Repairs then wait.
 	hasUrgentTakeovers bool
 }
@@ -96,45 +100,63 @@ func (c *channel) isWaitingForCPU() bool {
 	return c.writer != nil && c.writer.isSuspended || c.takeover != nil && c.takeover.isQueued && c.node.cpuState != cpuSpare
 }
 
-// adjustSuspensions runs once per pingInterval.
-func (n *Node) adjustSuspensions() {
+// suspendChannels runs after each sample of the queue delay, since the ticks of a saturated node are late.
+func (n *Node) suspendChannels() {
 	now, s, delay := n.readClock(), &n.shedding, n.saturation.delay
-	if s.suspendedCount == 0 && !n.isSaturated() {
+	// While the queues shrink quickly, the last step has been enough.
+	if !n.isSaturated() || now-s.suspendedAt < sheddingInterval || delay <= s.suspensionDelay*2/3 && now-s.suspendedAt <= ProgressTimeout {
 		return
 	}
 	if s.suspendedCount == 0 {
+		if delay < min(n.GetLoadDelay()*9/10, maxRecoveryDelay) && now-n.saturation.saturatedSince < ProgressTimeout {
+			return // The queues shrink by themselves.
+		}
 		s.firstSuspendedAt = now
 	}
+	running, _ := n.rankWriters()
+	share := minSuspendedShare * float64(delay) / float64(SaturatedDelay)
+	if s.resumedAt > s.suspendedAt {
+		s.marginCount = len(running) - calculateShare(marginShare, len(running))
+	}
+	setSuspended(running[max(len(running)-calculateShare(share, len(running)), n.countProtectedChannels(running)):], true)
+	s.suspendedAt, s.suspensionDelay, s.resumedShare = now, delay, 0
+}
+
+// resumeChannels runs once per pingInterval.
+func (n *Node) resumeChannels() {
+	now, s := n.readClock(), &n.shedding
+	if s.suspendedCount == 0 || n.isSaturated() {
+		return
+	}
 	running, suspended := n.rankWriters()
-	switch {
-	case n.isSaturated():
-		// While the queues shrink quickly, the last step has been enough.
-		if now-s.suspendedAt >= sheddingInterval && (delay > s.suspensionDelay*2/3 || now-s.suspendedAt > ProgressTimeout) {
-			share := minSuspendedShare * float64(delay) / float64(SaturatedDelay)
-			if s.resumedAt > s.suspendedAt {
-				s.marginCount = len(running) - calculateShare(marginShare, len(running))
-			}
-			setSuspended(running[max(len(running)-calculateShare(share, len(running)), n.countProtectedChannels(running)):], true)
-			s.suspendedAt, s.suspensionDelay, s.resumedShare = now, delay, 0
-		}
-	case delay < SaturatedDelay/2 && now-s.suspendedAt >= sheddingInterval:
-		if s.resumedShare = min(s.resumedShare+minResumedShare, maxResumedShare); now-n.saturation.busyAt <= pingInterval {
-			s.resumedShare = minResumedShare
-		}
-		count := min(calculateShare(s.resumedShare, len(running)+len(suspended)), len(suspended))
-		if now-max(s.suspendedAt, n.saturation.busyAt) >= ProgressTimeout || now-s.suspendedAt >= maxMarginDuration {
-			s.marginCount = 0
-		} else if s.marginCount > 0 {
-			count = min(count, max(s.marginCount-len(running), 0))
-		}
-		if setSuspended(suspended[:count], false); count > 0 {
-			s.resumedAt = now
-		}
-		exchangeChannels(running, suspended[count:])
-	default:
+	if !n.mayResumeChannels() {
 		s.resumedShare = 0
 		exchangeChannels(running, suspended)
+		return
 	}
+	if s.resumedShare = min(max(2*s.resumedShare, minResumedShare), maxResumedShare); now-n.saturation.backloggedAt <= pingInterval {
+		s.resumedShare = 0
+	}
+	// Fractions add up, because a whole channel in each step would double the load of a node that runs few within a second.
+	step := max(s.resumedShare*float64(len(running)+len(suspended)), growthShare*float64(max(len(running), minRunningCount)))
+	wholeCount, fraction := math.Modf(s.resumedFraction + step)
+	count := min(int(wholeCount), len(suspended))
+	s.resumedFraction = fraction
+	if now-max(s.suspendedAt, n.saturation.backloggedAt) >= ProgressTimeout || now-s.suspendedAt >= maxMarginDuration {
+		s.marginCount = 0
+	} else if s.marginCount > 0 {
+		count = min(count, max(s.marginCount-len(running), 0))
+	}
+	if setSuspended(suspended[:count], false); count > 0 {
+		s.resumedAt = now
+	}
+	exchangeChannels(running, suspended[count:])
+}
+
+// mayResumeChannels also holds at a lasting delay below SaturatedDelay. That would suspend no channel, so it must keep none suspended.
+func (n *Node) mayResumeChannels() bool {
+	now, s := n.readClock(), &n.saturation
+	return now-n.shedding.suspendedAt >= sheddingInterval && (s.backlogDelay < SaturatedDelay/2 || now-s.saturatedUntil >= 2*ProgressTimeout)
 }
 
 // exchangeChannels lets suspended channels that have gained viewers replace running ones. An exchange interrupts a broadcast, so it is

@@ -238,3 +238,50 @@ func TestChildrenOfASheddingNodeAreToldALongDelay(t *testing.T) {
 	running, _ = n.rankWriters()
 	require.Equal(t, minSheddingDelay, running[0].writer.buildConfirmation().QueueDelay)
 }
+
+// runWithTimerDelays passes all nodes the cycle of timerDelays, with no wait in their own queues, for duration.
+func (c *largeCluster) runWithTimerDelays(duration time.Duration, timerDelays ...time.Duration) {
+	for index, end := 0, c.now+duration; c.now < end; index++ {
+		timerDelay := timerDelays[index%len(timerDelays)]
+		c.runWithoutSamples(TickInterval + timerDelay.Truncate(TickInterval))
+		for _, n := range c.nodes {
+			n.ObserveQueueDelay(timerDelay, 0)
+		}
+	}
+}
+
+func TestDelaysThatSuspendNoChannelKeepNoneSuspended(t *testing.T) {
+	for name, timerDelays := range map[string][]time.Duration{
+		"stalls of 60 ms":         {60 * time.Millisecond, 0},
+		"stalls of 200 ms":        {200 * time.Millisecond, 0, 0, 0},
+		"a wait of 30 ms at each": {30 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, n := startWritersWithAudiences(t, 10)
+			c.runWithTimerDelays(5*time.Second, timerDelays...)
+			require.Zero(t, n.CountSuspendedChannels())
+			c.runWithQueueDelay(ProgressTimeout, 10*SaturatedDelay)
+			require.Positive(t, n.CountSuspendedChannels())
+			c.runWithTimerDelays(15*time.Second, timerDelays...)
+			require.Zero(t, n.CountSuspendedChannels())
+		})
+	}
+}
+
+// A node without a core takes few samples, and has few ticks.
+func TestGrowingWaitForACoreSuspendsMinorChannelsWithinASecond(t *testing.T) {
+	c, n := startWritersWithAudiences(t, 100)
+	for _, delay := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond} {
+		c.now += TickInterval + delay
+		n.ObserveQueueDelay(delay, delay)
+	}
+	require.Equal(t, 20-minRunningCount, n.CountSuspendedChannels())
+}
+
+func TestQueuesThatShrinkByThemselvesSuspendNoChannel(t *testing.T) {
+	c, n := startWritersWithAudiences(t, 10)
+	for delay := 3 * SaturatedDelay; delay > 0; delay -= time.Millisecond {
+		c.runWithQueueDelay(TickInterval, delay)
+		require.Zero(t, n.CountSuspendedChannels(), "at a delay of %v", delay)
+	}
+}
