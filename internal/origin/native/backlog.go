@@ -12,7 +12,7 @@ const (
 	maxBacklogAge = 6 * time.Second
 	// MaxBacklogSize bounds the bytes that a Publisher keeps for a replacement writer.
 	MaxBacklogSize = 64 << 20
-	// maxReplayAge is the age of the oldest frame that a new connection carries. It exceeds any takeover.
+	// maxReplayAge is the age of the oldest frame that a new connection carries, unless it has waited for CPU time. It exceeds any takeover.
 	maxReplayAge = 4 * time.Second
 	// maxReplayAgeAfterLoss applies when frames are lost already, so that only the live edge matters.
 	maxReplayAgeAfterLoss = 1500 * time.Millisecond
@@ -82,6 +82,14 @@ func (b *backlog) findWriteTime(nextEntry uint64) time.Time {
 
 func (b *backlog) countBatchesBefore(entry uint64) int {
 	return sort.Search(len(b.batches), func(index int) bool { return b.batches[index].endEntry() > entry })
+}
+
+// findFirstEntry returns the oldest entry that has been neither acknowledged nor discarded.
+func (b *backlog) findFirstEntry() uint64 {
+	if len(b.batches) == 0 {
+		return b.nextEntry
+	}
+	return b.batches[0].FirstEntry
 }
 
 // prepareReplay removes the batches that a new connection must not carry or that are older than maxAge, and marks

@@ -220,8 +220,10 @@ func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, 
 		c.retry.recordSilence(c.retry.timeout)
 	}
 	replayAge := maxReplayAge
-	if acceptance.IsLossMarked || c.retry.isOverloaded() || c.hasWaited {
+	if acceptance.IsLossMarked || c.retry.isOverloaded() || c.hasWaited && !c.publisher.canResumeWithoutLoss(acceptance) {
 		replayAge = maxReplayAgeAfterLoss
+	} else if c.hasWaited {
+		replayAge = maxBacklogAge
 	}
 	c.hasWaited, c.successorAddress = false, ""
 	c.publisher.attachConnection(conn, address, acceptance, replayAge)

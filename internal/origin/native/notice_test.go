@@ -66,3 +66,24 @@ func TestSuspendedPublisherReturnsToItsWriter(t *testing.T) {
 		require.False(t, receive(t, writer.encoders).IsForwarded)
 	})
 }
+
+func TestPostponedPublisherReplaysAllFramesUnlessItsBacklogHasOverflowed(t *testing.T) {
+	const frameInterval = 500 * time.Millisecond
+	for frameCount, expectedFirstIndex := range map[int]int{5: 0, 11: 0, 18: 15} {
+		memnet.RunTest(t, func(t *testing.T) {
+			writer := startOrigin(t)
+			publisher := startPublisher(t, native.PublisherConfig{Addresses: []string{writer.address}})
+			writer.accept(native.Acceptance{}).Refuse(native.NewRefusal(native.ReasonSuspended, "no CPU time"))
+			conn := receive(t, writer.encoders)
+			for index := range frameCount {
+				conn.Postpone(frameInterval)
+				writeFrames(t, publisher, index)
+				time.Sleep(frameInterval - time.Millisecond)
+			}
+			conn.Accept(native.Acceptance{IsResumed: true})
+			for index := expectedFirstIndex; index < frameCount; index++ {
+				requireFrames(t, conn, index)
+			}
+		})
+	}
+}

@@ -315,6 +315,13 @@ func (p *Publisher) Statistics() PublisherStatistics {
 	return statistics
 }
 
+// canResumeWithoutLoss reports whether the backlog still has every entry that the writer lacks.
+func (p *Publisher) canResumeWithoutLoss(acceptance Acceptance) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.backlog.findFirstEntry() <= max(acceptance.NextEntry, acceptance.ResumeEntry)
+}
+
 // attachConnection sends the backlog on a connection that a writer has accepted.
 func (p *Publisher) attachConnection(conn *wire.Conn, address string, acceptance Acceptance, replayAge time.Duration) {
 	p.mutex.Lock()

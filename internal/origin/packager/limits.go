@@ -14,7 +14,7 @@ const (
 	// DefaultMaxBitrate is the default of Config.MaxBitrate. It is six times the reference ladder, and above 4K at 60 frames/s.
 	DefaultMaxBitrate = 60_000_000
 	// maxBurstDuration of the highest bitrate may arrive at once. It covers the replay of a native.Publisher.
-	maxBurstDuration = 4 * time.Second
+	maxBurstDuration = 6 * time.Second
 	// One part may hold maxPartShare of a second at the highest bitrate, which allows for a large keyframe. A far larger
 	// stream is thus refused before the stores have to write a burst of it.
 	maxPartShare = 1.2

@@ -12,6 +12,8 @@ const (
 	// loss, and keeps playlists changing within the 1.5 target durations that HLS requires.
 	LossTimeout = 1500 * time.Millisecond
 	gapDuration = time.Second
+	// maxUnmarkedDelay is the longest silence of an encoder whose backlog is packaged although no gap has marked it.
+	maxUnmarkedDelay = 4 * time.Second
 	// lateKeyframeDelay is how long a keyframe in an interval that gaps have marked waits for a backlog to deliver a newer one.
 	// A backlog has arrived once no picture has followed for backlogTimeout.
 	lateKeyframeDelay, backlogTimeout = 2 * media.PartTarget, media.PartTarget / 2
@@ -91,12 +93,12 @@ func (p *Packager) postponeGap(frame *media.Frame, now time.Time) {
 	}
 }
 
-// endSegmentBeforeLoss packages the frames that precede a loss mark, or a silence that has left more backlog than may
-// arrive at once. Such a silence has no gaps if this node was paused too. delayIncrease is how much later frame is than
+// endSegmentBeforeLoss packages the frames that precede a loss mark, or a silence of more than
+// maxUnmarkedDelay. Such a silence has no gaps if this node was paused too. delayIncrease is how much later frame is than
 // the previous one.
 func (p *Packager) endSegmentBeforeLoss(frame *media.Frame, delayIncrease time.Duration, now time.Time) {
 	s := p.session
-	if delayIncrease > maxBurstDuration {
+	if delayIncrease > maxUnmarkedDelay {
 		p.flushVideo(now)
 		s.cutTime = max(s.cutTime, frame.DecodeTime+media.DurationToTicks(delayIncrease-LossTimeout))
 	} else if frame.FollowsLoss && s.findLeader() == &s.rungs[frame.Track] {
