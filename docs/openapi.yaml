@@ -704,6 +704,7 @@ components:
             source_delay_seconds: { type: number, description: "From capture to the writer, for a frame that is not queued" }
             source_delay_measured: { type: boolean }
         standby_ingest: *ingest
+        host_waiting: { type: boolean, description: This origin holds the channel's encoder back because it lacks CPU time }
         writer:
           type: object
           properties:

@@ -55,6 +55,9 @@ func findWriterReport(tree []admin.TreeNode, writerName string) *status.Writer {
 // diagnoseChannel attributes a problem to one stage. A fault also shows in every later stage, so the first one counts.
 func diagnoseChannel(evidence channelEvidence) admin.Health {
 	if !evidence.state.IsLive() {
+		if index := slices.IndexFunc(evidence.tree, func(node admin.TreeNode) bool { return node.IsHostWaiting }); index >= 0 {
+			return newHealth(admin.HealthOffline, "the host is connected, and waits because %s lacks CPU time", evidence.tree[index].Name)
+		}
 		return admin.Health{State: admin.HealthOffline}
 	}
 	tree, writerName := evidence.tree, evidence.state.WriterName()

@@ -49,6 +49,9 @@ func TestDiagnoseChannelNamesTheFirstFaultyStage(t *testing.T) {
 	assert.Equal(t, admin.HealthOK, diagnoseChannel(channelEvidence{state: state, tree: tree[:2]}).State, "the last viewer has left")
 	state.Phase = partlog.PhaseEnded
 	assert.Equal(t, admin.HealthOffline, diagnoseChannel(channelEvidence{state: state}).State)
+	waiting := []admin.TreeNode{{Name: "origin-2", Channel: status.Channel{IsHostWaiting: true}}}
+	assert.Equal(t, admin.Health{State: admin.HealthOffline, Reason: "the host is connected, and waits because origin-2 lacks CPU time"},
+		diagnoseChannel(channelEvidence{state: state, tree: waiting}))
 }
 
 func TestDescribeAudienceProblem(t *testing.T) {

@@ -51,13 +51,15 @@ type Service struct {
 
 	mutex      sync.Mutex
 	broadcasts map[string]*broadcast
+	// waitingEncoders have been postponed for lack of CPU time.
+	waitingEncoders map[*native.EncoderConn]bool
 }
 
 // New returns a Service that has no broadcasts.
 func New(config Config) *Service {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, packager.DefaultIdleTimeout)
 	s := &Service{config: config, metrics: newMetrics(config.Registerer), broadcasts: map[string]*broadcast{}}
-	s.etcdSpace.Client = config.Etcd
+	s.etcdSpace.Client, s.waitingEncoders = config.Etcd, map[*native.EncoderConn]bool{}
 	s.drainContext, s.startDrain = context.WithCancel(context.Background())
 	config.Channels.Subscribe(func(change metadata.Change[metadata.Channel]) {
 		if broadcast := s.findBroadcast(change.Current.Key); broadcast != nil {
@@ -120,6 +122,9 @@ func (s *Service) FillReport(report *status.Report) {
 			channel.Writer.IsSuspended = broadcast.writer.IsSuspended()
 		})
 	}
+	for encoder := range s.waitingEncoders {
+		report.UpdateChannel(encoder.Hello.Channel, func(channel *status.Channel) { channel.IsHostWaiting = true })
+	}
 }
 
 // ServeEncoder implements native.Handler.
@@ -158,6 +163,7 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 		MayFollowTimeout: encoder.MeasureConnectionAge() < s.config.IdleTimeout, StreamKeyIDs: keyIDs, IsEndRequest: encoder.Hello.IsEndRequest,
 		IsWaiting: isWaitingEncoder(&encoder.Hello), IsJoinOnly: isAwaitingBroadcast(&encoder.Hello),
 	})
+	s.setEncoderWaiting(encoder, errors.Is(err, partlog.ErrOverloaded))
 	if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote && !encoder.IsForwarded {
 		s.metrics.forwardedCount.Inc()
 		defer s.metrics.forwardedCount.Dec()

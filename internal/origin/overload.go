@@ -15,12 +15,23 @@ var errSuspended = native.NewRefusal(native.ReasonSuspended, "the origin lacks C
 // cost a handshake for each retry, and send the encoder to origins that can only forward it.
 func (s *Service) routeEncoderWhenAdmitted(ctx context.Context, encoder *native.EncoderConn) error {
 	defer s.config.Replication.WatchQueueDelay(encoder.AnnounceQueueDelay)()
+	defer s.setEncoderWaiting(encoder, false)
 	for {
 		startTime := time.Now()
 		if err := s.routeEncoder(ctx, encoder); !errors.Is(err, partlog.ErrOverloaded) {
 			return err
 		}
 		encoder.Postpone(time.Since(startTime))
+	}
+}
+
+func (s *Service) setEncoderWaiting(encoder *native.EncoderConn, isWaiting bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isWaiting {
+		s.waitingEncoders[encoder] = true
+	} else {
+		delete(s.waitingEncoders, encoder)
 	}
 }
 

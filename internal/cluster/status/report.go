@@ -70,6 +70,8 @@ type Channel struct {
 	Audience
 	// Writer is set only by the channel's writer.
 	Writer *Writer `json:"writer,omitempty"`
+	// IsHostWaiting is set by an origin that holds the channel's encoder back because it lacks CPU time.
+	IsHostWaiting bool `json:"host_waiting,omitempty"`
 	// Ingest is set only by the node that an RTMP, SRT or MP4 host is connected to.
 	Ingest *Ingest `json:"ingest,omitempty"`
 	// StandbyIngest takes its place for a stream that is not on the air, because the channel's other encoder is.
