@@ -118,23 +118,25 @@ func TestControlNodeThatMissedTheUpgradeChangesNothing(t *testing.T) {
 	assert.False(t, isAnswering(stray.URL), "the stray node is healthy")
 	assert.Contains(t, harness.RunChannelCommand(t, cluster, "revoked-viewers", "shop"), "viewer-7")
 
-	// It is upgraded, and then rolled back while the others keep running.
+	// It is upgraded, and then rolled back while the others keep running. The repetitions vary the phase of their probes.
 	releasedExecutable := stray.Command[0]
-	stray.Kill()
-	startNodeFrom(t, stray, harness.ExecutablePath)
-	waitUntilHealthy(t, stray)
 	countRefusals := func() (count int) {
 		for _, node := range upgraded {
 			count += strings.Count(harness.ReadTextFile(t, node.LogPath), "has not named the protocol version")
 		}
 		return count
 	}
-	stray.Kill()
-	earlierCount := countRefusals()
-	startNodeFrom(t, stray, releasedExecutable)
-	harness.WaitUntil(t, "three more refusals", func() bool { return countRefusals() >= earlierCount+3 })
-	assert.False(t, isAnswering(stray.URL), "the node that was rolled back is healthy")
-	assert.Contains(t, harness.RunChannelCommand(t, cluster, "revoked-viewers", "shop"), "viewer-7")
+	for range 5 {
+		stray.Kill()
+		startNodeFrom(t, stray, harness.ExecutablePath)
+		waitUntilHealthy(t, stray)
+		stray.Kill()
+		earlierCount := countRefusals()
+		startNodeFrom(t, stray, releasedExecutable)
+		harness.WaitUntil(t, "three more refusals", func() bool { return countRefusals() >= earlierCount+3 })
+		assert.False(t, isAnswering(stray.URL), "the node that was rolled back is healthy")
+		require.Contains(t, harness.RunChannelCommand(t, cluster, "revoked-viewers", "shop"), "viewer-7")
+	}
 }
 
 func startNodeFrom(t *testing.T, node *launcher.Node, executable string) {

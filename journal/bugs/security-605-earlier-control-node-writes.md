@@ -18,6 +18,12 @@ So a peer is cut once a probe has failed, and not during the first.
 **A second test** rolled a node back while its peers ran. They learned of it only at their next poll, up to a second later, which was enough for its writes.
 A connection that ends now starts a probe, and a refused connection cuts the peer until it answers again.
 
-**Cost.** A member that restarts joins the others up to 0.2 s later.
+**That was still a race,** which CI found as an occasional failure of that test: 1 of 4 runs on three cores, and 4 of 8 with five rollbacks each. The probe started at the next 100 ms tick, and the cut at the one after.
+The old release needs 30 ms to start. An answer with an unread body also closed the connection that was to show the end. Now the end of a connection, or any failed dial except a timeout, cuts the peer at once,
+and only a probe that began afterwards admits it again. 34 of 34 runs pass, three at a time on three cores.
 
-**Tests.** `TestOnlyProcessesOfThisProtocolVersionWriteToEtcd` and `TestControlNodeThatMissedTheUpgradeChangesNothing`. `TestUpgradeWithAStop` expected a stray edge to be healthy, and now expects the opposite.
+**Limit.** etcd has no hook for its outgoing connections. A machine that loses power sends no reset, so it is cut only once its kernel refuses a probe, which is repeated every second.
+
+**Cost.** A member that restarts joins the others up to 0.1 s later.
+
+**Tests.** `TestOnlyProcessesOfThisProtocolVersionWriteToEtcd`, `TestAnswerOfAnEndedProcessDoesNotAdmitItsSuccessor` and `TestControlNodeThatMissedTheUpgradeChangesNothing`. `TestUpgradeWithAStop` expected a stray edge to be healthy, and now expects the opposite.

@@ -3,12 +3,10 @@ package etcdserver
 import (
 	"context"
 	"crypto/x509"
-	"errors"
 	"net"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -16,57 +14,55 @@ import (
 
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/transport/wait"
 )
 
-// isolationCheckInterval bounds the time for which a member exchanges Raft messages with one that it has found to be unacceptable.
+// isolationCheckInterval is the interval between the probes of a member that is cut off, and bounds the delay of a revocation.
 const isolationCheckInterval = 100 * time.Millisecond
 
 // isolateMembers runs until ctx ends. etcd opens Raft connections of its own, and has no hook for them, so the member exchanges
-// messages only with those whose addresses have last answered its own requests acceptably.
+// messages only with those whose present processes have answered its own requests acceptably.
 func (m *Member) isolateMembers(ctx context.Context, running *runningMember) {
 	isCut, isProbing, wasProbed, releaseLog := map[types.ID]bool{}, new(sync.Map), new(sync.Map), rate.Sometimes{Interval: warningInterval}
-	startProbe := func(address string) {
-		if _, isBusy := isProbing.LoadOrStore(address, nil); !isBusy {
-			go func() {
-				defer isProbing.Delete(address)
-				m.queryPeer(ctx, address, false)
-				wasProbed.Store(address, nil)
-			}()
-		}
-	}
-	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, isolationCheckInterval) {
+	ticker := time.NewTicker(isolationCheckInterval)
+	defer ticker.Stop()
+	for {
 		for _, member := range running.Cluster().Members() {
 			if member.ID == running.MemberID() || len(member.PeerURLs) == 0 {
 				continue
 			}
 			address := strings.TrimPrefix(member.PeerURLs[0], raftScheme)
-			if _, isClosed := m.closedPeers.LoadAndDelete(address); isClosed {
-				startProbe(address)
-			}
+			record := m.peerReleases.getRecord(address)
 			// A member of an earlier release would accept the writes of its own node, which drop what that does not know.
-			isCompatible, isKnown := m.peerCompatibility.Load(address)
-			if !isKnown {
-				// A cut during the first probe could lose this member's first proposal, which etcd repeats only after 6 s.
-				_, isSilent := wasProbed.Load(address)
-				isCompatible = !isSilent
-				startProbe(address)
+			// A cut during the first probe could lose this member's first proposal, which etcd repeats only after 6 s.
+			_, isSilent := wasProbed.Load(address)
+			isAdmitted := (record.release == releaseCompatible || record.release == releaseUnknown && !isSilent) && !m.mayBeRevoked(address)
+			if !isAdmitted {
+				running.CutPeer(member.ID)
+			} else if isCut[member.ID] {
+				running.MendPeer(member.ID)
 			}
-			if isCompatible.(bool) && !m.mayBeRevoked(address) {
-				if isCut[member.ID] {
-					running.MendPeer(member.ID)
-				}
-				delete(isCut, member.ID)
-				continue
-			}
-			if isKnown && !isCompatible.(bool) {
+			isCut[member.ID] = !isAdmitted
+			if record.release == releaseIncompatible {
 				releaseLog.Do(func() {
 					m.config.Logger.Error("refused a node of an incompatible release; upgrade or remove it", "other_node", member.Name, "raft_address", address)
 				})
 			}
-			running.CutPeer(member.ID)
-			isCut[member.ID] = true
-			startProbe(address)
+			if isAdmitted && record.release == releaseCompatible && !record.needsProbe {
+				continue
+			}
+			if _, isBusy := isProbing.LoadOrStore(address, nil); !isBusy {
+				go func() {
+					defer isProbing.Delete(address)
+					m.queryPeer(ctx, address, false)
+					wasProbed.Store(address, nil)
+				}()
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-m.peerReleases.changes:
 		}
 	}
 }
@@ -80,25 +76,12 @@ func (m *Member) mayBeRevoked(address string) bool {
 	return !isKnown || m.config.Credentials.CheckRevocation(certificate.(*x509.Certificate)) != nil
 }
 
-// dialAndMonitor makes the end of a peer's process, whose successor may be of another release, lead to a probe and then to a cut.
-// A timeout cuts nobody, because the peer may only be slow.
-func (m *Member) dialAndMonitor(ctx context.Context, network, address string) (net.Conn, error) {
-	socket, err := m.peerTransport.DialContext(ctx, network, address)
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		m.peerCompatibility.Delete(address)
-	}
+// dialAndMonitor makes the end of a peer's process cut the peer off until it answers again.
+func (m *Member) dialAndMonitor(ctx context.Context, _, address string) (net.Conn, error) {
+	conn, err := m.dialPeer(ctx, m.peerTransport.DialContext, address)
 	if err != nil {
+		m.peerReleases.recordFailure(address, err)
 		return nil, err
 	}
-	return monitoredSocket{socket, func() { m.closedPeers.Store(address, nil) }}, nil
-}
-
-type monitoredSocket struct {
-	net.Conn
-	onClose func()
-}
-
-func (s monitoredSocket) Close() error {
-	s.onClose()
-	return s.Conn.Close()
+	return monitoredConn{conn, address, m.peerReleases}, nil
 }

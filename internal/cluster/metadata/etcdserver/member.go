@@ -44,11 +44,8 @@ type Member struct {
 
 	// peerCertificates maps a Raft address to the *x509.Certificate that it has last presented.
 	peerCertificates sync.Map
-	// peerCompatibility maps a Raft address to whether its last answer shows that it has statusPath, which earlier releases lack.
-	peerCompatibility sync.Map
-	// closedPeers has the Raft addresses to which a connection has ended since isolateMembers last looked.
-	closedPeers sync.Map
-	linkMutex   sync.Mutex
+	peerReleases     *peerReleases
+	linkMutex        sync.Mutex
 
 	// running is nil until etcd has started, and stoppedStatus until the data has been read.
 	running       atomic.Pointer[runningMember]
@@ -103,12 +100,11 @@ func NewMember(config Config, client *metadata.Client) (*Member, error) {
 	}
 	m := &Member{
 		config: config, directory: dataDirectory(config.DataDirectory), client: client, peerTransport: peerTransport, soleMemberRequests: make(chan struct{}),
+		peerReleases: newPeerReleases(),
 	}
 	// monitorCluster would otherwise make a handshake with each member every clusterCheckDelay.
 	peerTransport.MaxIdleConnsPerHost, peerTransport.IdleConnTimeout = 1, 2*clusterCheckDelay
-	peerTransport.Proxy, peerTransport.DialTLSContext = nil, func(ctx context.Context, _, address string) (net.Conn, error) {
-		return m.dialPeer(ctx, m.dialAndMonitor, address)
-	}
+	peerTransport.Proxy, peerTransport.DialTLSContext = nil, m.dialAndMonitor
 	m.witnesses = newWitnessService(m.readCurrentRecord)
 	return m, nil
 }

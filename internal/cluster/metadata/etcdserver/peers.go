@@ -133,13 +133,16 @@ func (m *Member) fetchFromPeer(ctx context.Context, address, path string, readBo
 	if err != nil {
 		return err
 	}
+	recordAnswer := m.peerReleases.beginProbe(address)
 	response, err := m.peerTransport.RoundTrip(request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	if strings.HasPrefix(path, statusPath) {
-		m.peerCompatibility.Store(address, response.StatusCode != http.StatusNotFound)
+		recordAnswer(response.StatusCode != http.StatusNotFound)
+		// The connection stays open, and so shows the end of the peer's process, only if the body has been read.
+		defer io.Copy(io.Discard, response.Body) //nolint:errcheck // The connection is then closed, which starts a probe.
 	}
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s answered %s for %s, expected a control node of this release", address, response.Status, path)
