@@ -96,7 +96,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Node certificates](node-certificates.md) | How is a certificate bound to a name, and revoked? |
 | | [Health](health.md) | How are failed nodes and viewers without a picture found? |
 | | [Scale](control-plane-scale.md) | What do 1,000 nodes cost? |
-| | [Shared reads](shared-reads.md) | What do 20,000 channels cost etcd and the admin API? |
+| | [Shared reads](coalesced-reads.md) | What do 20,000 channels cost etcd and the admin API? |
 | | [etcd election](etcd-election.md) | Why does a killed leader cost 50 ms? |
 | | [etcd witnesses](etcd-witnesses.md) | Why can old etcd data neither vote nor answer? |
 | | [Zone loss](zone-loss.md) | Who must learn of a takeover, and what waits after many at once? |

@@ -69,7 +69,7 @@ The run found [one wrong answer](bugs/media-605-router-restarts-an-unnamed-strea
 
 ## After the changes
 
-The changes were to [takeovers](mass-takeover.md), [stalls](steal.md), [etcd's reads](shared-reads.md) and [elections](etcd-election.md), [the order of work in an overload](overload-order.md), and
+The changes were to [takeovers](mass-takeover.md), [stalls](steal.md), [etcd's reads](coalesced-reads.md) and [elections](etcd-election.md), [the order of work in an overload](overload-order.md), and
 [the edge's scheduler](one-turn-per-connection.md). Deal reach rose from 89.8 to **92.1%**, and the bitrate from 1,280 to 1,743 kbit/s. The hosts withheld about as much: at peak, 2% at the median and 20% at the 90th percentile, against 3 and 13%.
 These machines were idle for longer at a higher bitrate, so their processors may have been faster. On six machines that ran both commits, the gain was 1.4 points and 13% of the bitrate, in one invalid run each.
 

@@ -1,6 +1,6 @@
 // Package sharedread lets the clients of an etcd member share its work for a table: one watch, one read, and one encoding of their results.
 // etcd does each of them per client, so a write to a table that 1,000 nodes cache would cost it 1,000 times as much as one to a log state.
-// The protocol is etcd's own. See journal/shared-reads.md.
+// The protocol is etcd's own. See journal/coalesced-reads.md.
 package sharedread
 
 import (
