@@ -5,6 +5,8 @@ package etcd
 import (
 	"context"
 	"log/slog"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
@@ -187,13 +190,29 @@ func writeLearnerData(t *testing.T, cluster *launcher.Cluster, node *launcher.No
 	require.NoError(t, err)
 	require.NoError(t, log.Close())
 	if hasCaughtUp {
+		files := pki.GetRoleFiles(filepath.Dir(cluster.AuthorityPath), topology.RoleControl)
 		server, err := etcdserver.Start(etcdserver.Config{
-			Name: node.Name, DataDirectory: directory, ClientListen: node.Address("etcd"), RaftListen: node.Address("raft"),
-			Members:     map[string]string{node.Name: node.Address("raft")},
-			Certificate: pki.GetRoleFiles(filepath.Dir(cluster.AuthorityPath), topology.RoleControl), Logger: slog.New(slog.DiscardHandler),
+			Name: node.Name, DataDirectory: directory, ClientListen: node.Address("etcd"),
+			Members: map[string]string{node.Name: node.Address("raft")}, Certificate: files, Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
-		<-server.Server.ReadyNotify()
+		// The other members cut off a Raft address that answers this path with 404, as an earlier release does.
+		mux := http.NewServeMux()
+		mux.HandleFunc("/vaselka/status", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) })
+		mux.Handle("/", etcdhttp.NewPeerHandler(zap.NewNop(), server.Server))
+		listener, err := net.Listen("tcp", node.Address("raft"))
+		require.NoError(t, err)
+		peerServer := &http.Server{Handler: mux, ReadHeaderTimeout: harness.WaitTimeout}
+		defer peerServer.Close()
+		go peerServer.ServeTLS(listener, files.Certificate, files.Key) //nolint:errcheck // It returns when the server is closed.
+		harness.WaitUntil(t, "the learner's own publication", func() bool {
+			select {
+			case <-server.Server.ReadyNotify():
+				return true
+			default:
+				return false
+			}
+		})
 		server.Close()
 	}
 }
