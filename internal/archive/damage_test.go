@@ -85,9 +85,10 @@ func TestEndedRecordingOutlastsADamagedByteOfItsRootAndExpires(t *testing.T) {
 func TestRecordingIsHeldIfTheCopyOfItsRootMayBeOutdated(t *testing.T) {
 	for _, isErased := range []bool{false, true} {
 		store := archivetest.NewMemoryStore()
-		recording, _ := writeReviewedRecording(t, store)
+		recording, root := writeReviewedRecording(t, store)
 		_, err := recording.SetHold(t.Context(), true)
 		require.NoError(t, err)
+		require.NoError(t, store.Put(t.Context(), "v1/objects/"+testID.String()+"/root-copy", root)) // The writer has failed before its copy.
 		if archivetest.DamageObject(t, store, "v1/recordings/"+testID.String()); isErased {
 			require.NoError(t, store.Put(t.Context(), "v1/recordings/"+testID.String()))
 		}
@@ -111,16 +112,32 @@ func TestDamagedRootDoesNotUndoADeletion(t *testing.T) {
 	recording, _ := writeReviewedRecording(t, store)
 	require.NoError(t, recording.Delete(t.Context()))
 	archivetest.DamageObject(t, store, "v1/recordings/"+testID.String())
-	_, err := archive.New(store).ReadRecording(t.Context(), testID)
-	require.ErrorIs(t, err, archive.ErrDamaged)
+	actual, err := archive.New(store).ReadRecording(t.Context(), testID)
+	require.NoError(t, err)
+	require.True(t, actual.IsDeleted)
+	require.False(t, actual.HasMedia())
 }
 
-func TestKnownIssueDamagedRootWithoutACopyIsNotRepaired(t *testing.T) {
-	store, log := archivetest.NewMemoryStore(), buildLog(9)
-	log.AppendEnd()
-	archivetest.Write(t, archive.New(store), testID, "shop", log.Records)
-	archivetest.DamageObject(t, store, "v1/recordings/"+testID.String())
-	_, err := archive.New(store).ReadRecording(t.Context(), testID)
-	require.ErrorIs(t, err, archive.ErrDamaged, "if the recording can be read, make this test assert that")
-	t.Skip("expected failure of LOSS-612: an ended recording has no copy of its root before its next review")
+func TestDamagedRootIsRepairedInEachStateAfterTheEnd(t *testing.T) {
+	for name, change := range map[string]func(*archive.Recording) error{
+		"not reviewed": func(*archive.Recording) error { return nil },
+		"held": func(recording *archive.Recording) error {
+			_, err := recording.SetHold(t.Context(), true)
+			return err
+		},
+		"expired": func(recording *archive.Recording) error {
+			_, err := recording.ApplyRetention(t.Context(), metadata.RecordingSettings{}, time.Now().AddDate(100, 0, 0))
+			return err
+		},
+	} {
+		store, log := archivetest.NewMemoryStore(), buildLog(9)
+		log.AppendEnd()
+		require.NoError(t, change(archivetest.Write(t, archive.New(store), testID, "shop", log.Records)), name)
+		expected, err := archive.New(store).ReadRecording(t.Context(), testID)
+		require.NoError(t, err, name)
+		archivetest.DamageObject(t, store, "v1/recordings/"+testID.String())
+		actual, err := archive.New(store).ReadRecording(t.Context(), testID)
+		require.NoError(t, err, name)
+		require.Equal(t, expected.Summary, actual.Summary, name)
+	}
 }

@@ -53,7 +53,7 @@ func (r *Recording) Delete(ctx context.Context) error {
 		}
 		next.expire()
 		next.IsDeleted, next.cuePages, next.revisionPages, next.root.cues = true, nil, nil, nil
-		return r.archive.store.Delete(ctx, r.ID.getRootCopyKey()) // Damage to the root must not undo the deletion.
+		return r.archive.store.Delete(ctx, r.ID.getRootCopyKey(), r.ID.getExpiredRootKey()) // Damage to the root must not undo the deletion.
 	}); err != nil {
 		return err
 	}
@@ -116,7 +116,7 @@ func (r *Recording) ApplyRetention(ctx context.Context, settings metadata.Record
 			return time.Time{}, err
 		}
 		if isFinished && r.IsExpired {
-			return time.Time{}, r.deleteAllMedia(ctx)
+			return time.Time{}, errors.Join(r.deleteAllMedia(ctx), r.storeRootCopy(ctx))
 		} else if isFinished {
 			return r.calculateDueDate(settings.GetRetention(), thinningAge, now), r.storeRootCopy(ctx)
 		}

@@ -71,7 +71,9 @@ func (r *Recording) writeRoot(ctx context.Context, previous *Recording) (err err
 	if err := errors.Join(r.saveDamagedRoot(ctx), r.shrinkRoot(ctx)); err != nil {
 		return err
 	}
-	r.version, err = r.archive.store.CompareAndSwap(ctx, r.ID.getRootKey(), r.version, encodeObject(r.visitFields))
+	if r.version, err = r.archive.store.CompareAndSwap(ctx, r.ID.getRootKey(), r.version, encodeObject(r.visitFields)); err == nil {
+		_ = r.storeRootCopy(ctx) // The change has taken effect, and the next review stores the copy again.
+	}
 	return err
 }
 

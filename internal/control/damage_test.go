@@ -25,6 +25,7 @@ func TestDamagedRootAffectsOnlyItsBroadcastAndCanBeDeleted(t *testing.T) {
 		shop := f.createRecordedChannel(t, "shop")
 		intactID, damagedID := f.recordBroadcast(t, shop, 1, monthEnd, true), f.recordBroadcast(t, shop, 2, monthEnd.Add(time.Hour), true)
 		f.recordBroadcast(t, f.createRecordedChannel(t, "other"), 3, monthEnd, true)
+		archivetest.DamageObject(t, store, fmt.Sprintf("v1/objects/%016x/%s/root-copy", shop.ID, damagedID))
 		archivetest.DamageObject(t, store, fmt.Sprintf("v1/recordings/%016x/%s", shop.ID, damagedID))
 		requireListings := func(damagedIDs ...string) {
 			list, err := f.client.ListBroadcasts(ctx, "shop", nil)

@@ -39,6 +39,7 @@ func (r *archiverRole) setUp(node *Node) error {
 	if err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
+	node.self.CopiesRoots = true
 	channels, broadcasts := metadata.NewChannels(node.etcd), replication.NewBroadcasts(node.etcd)
 	node.addCache(channels)
 	node.addCache(broadcasts)

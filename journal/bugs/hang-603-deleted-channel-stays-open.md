@@ -1,6 +1,6 @@
 # HANG-603: A deleted channel's recording stays open for 60 to 90 s
 
-**Found by** an independent test of recording.
+**Found by** an earlier test, whose result was listed among the known issues.
 
 **Symptom.** A channel was deleted and its writer killed while both archivers were away, so no node had the broadcast's end. The recording stayed open for 60 to 90 s after their return.
 

@@ -25,13 +25,18 @@ Leaving a damaged show out silently was rejected, because a bill would be wrong.
 the damaged root still has its checksum, or still has the bytes that give it. Otherwise a hold or a filled gap may have followed, so the recording is held and its usage is `incomplete`.
 A deletion removes the copy first. Writing the copy before each change was rejected: a deletion that loses to a hold would leave a copy that deletes the show.
 
+**Shows without a copy.** That left those which had ended within the last minute or before the upgrade, or had expired. Every change of an ended root now stores the copy after its swap, and the review
+remains for a writer that fails in between. An expired root's copy has its own prefix, because nothing may stay among the media. Once all registered archivers do that, one of them copies the earlier
+roots, one at a time, and keeps its progress in the store. It only creates copies, so it cannot replace a later one. Scheduling a review of each recording instead would delay the deletions behind them.
+
 **Replay usage.** A changed digit gave a wrong bill. Each hour now has a checksum as a member, which the previous release ignores. A damaged hour keeps the usage `incomplete`, and the others keep counting.
 
 ## Cost
 
-One more object and request for each review of an ended show, and one more request for a deletion. A root without a copy is not repaired, and never expires, because it may be held: that of a show that
-ended within the last minute or before the upgrade, or that has expired. A root that starts anew lacks an earlier hold.
+One more object for each ended show, and one more request for each of its changes and reviews. The upgrade takes two requests for each recording, once. A root whose copy is damaged too, or that is
+damaged before the upgrade has copied it, is not repaired, and never expires, because it may be held. A root that starts anew lacks an earlier hold.
 
 ## Tests
 
 `replay_usage_test.go` in `internal/archive`, `damage_test.go` there and in `internal/control`, and `TestUnreadableFileIsEmptyAndCanBeReplaced` in `internal/archive/objectstore`.
+`TestRootsOfAnEarlierReleaseAreCopiedOnceAllArchiversAreUpgraded` has the upgrade.

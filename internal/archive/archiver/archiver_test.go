@@ -199,6 +199,7 @@ func TestOnlySelectedRungsAreRecorded(t *testing.T) {
 			c.endBroadcast()
 			time.Sleep(time.Second)
 			recording := c.readRecording()
+			require.NoError(t, c.store.Delete(t.Context(), "v1/objects/"+testID.String()+"/root-copy"))
 			_, size := c.store.MeasureObjects("v1/objects/")
 			if isHistoryOnly {
 				require.False(t, recording.HasMedia())

@@ -45,6 +45,7 @@ type janitor struct {
 
 func (a *Archiver) startJanitor(ctx context.Context) {
 	j := &janitor{Archiver: a, catalog: newCatalog(a), startedAt: time.Now()}
+	a.tasks.Go(func() { a.copyEarlierRoots(ctx) })
 	for _, runPass := range []func(context.Context) error{j.runPass, j.catalog.runPass} {
 		a.tasks.Go(func() {
 			for wait.Sleep(ctx, janitorInterval) {
@@ -54,6 +55,22 @@ func (a *Archiver) startJanitor(ctx context.Context) {
 				}
 			}
 		})
+	}
+}
+
+// copyEarlierRoots waits until no archiver can end a recording without a copy of its root. One node then copies the roots of the whole store.
+func (a *Archiver) copyEarlierRoots(ctx context.Context) {
+	for wait.Sleep(ctx, time.Minute) {
+		var assignments assigner
+		nodes := a.Directory.ListNodes(topology.RoleArchiver)
+		if assignments.setNodes(a.Self, nodes); !assignments.isJanitor(0) || slices.ContainsFunc(nodes, func(node topology.Node) bool { return !node.CopiesRoots }) {
+			continue
+		}
+		err := a.Archive.CopyEarlierRoots(ctx)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		a.warn("the roots of an earlier release will be copied later", "error", err)
 	}
 }
 

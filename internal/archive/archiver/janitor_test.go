@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/archive"
+	"vaselka/internal/archive/archivetest"
 )
 
 const yearSeconds = 365 * 24 * 3600
@@ -153,4 +154,24 @@ func TestRecordingOfADeletedChannelEndsSoonAfterTheArchiversHaveCollectedIt(t *t
 			require.Equal(t, 30*time.Second, recording.SumUsage().Duration)
 		})
 	}
+}
+
+func TestRootsOfAnEarlierReleaseAreCopiedOnceAllArchiversAreUpgraded(t *testing.T) {
+	runCluster(t, 2, func(c *testCluster) {
+		c.recordShortBroadcast()
+		time.Sleep(2 * time.Minute)
+		copyKey := "v1/objects/" + testID.String() + "/root-copy"
+		require.NoError(t, c.store.Delete(t.Context(), copyKey))
+		for _, node := range c.nodes {
+			_, _, err := c.store.Get(t.Context(), copyKey)
+			require.ErrorIs(t, err, archive.ErrNotFound)
+			c.killArchivers()
+			c.tasks.Wait()
+			node.CopiesRoots = true
+			c.startNodes(c.nodes...)
+			time.Sleep(2 * time.Minute)
+		}
+		archivetest.DamageObject(t, c.store, "v1/recordings/"+testID.String())
+		c.requireCompleteRecording()
+	})
 }

@@ -54,6 +54,8 @@ type Node struct {
 	IngestAddress string `json:"ingest_address,omitempty"`
 	// ProtocolVersion is the node's wire.ProtocolVersion. Nodes of version 1 leave it at 0.
 	ProtocolVersion int `json:"protocol_version,omitempty"`
+	// CopiesRoots marks an archiver that stores a copy of each root that it ends. The fifth release does not.
+	CopiesRoots bool `json:"copies_roots,omitempty"`
 	// IsShield marks an edge that serves only CDNs.
 	IsShield bool `json:"shield,omitempty"`
 	// CDNNames has those of a router's CDNs, separated by spaces.
