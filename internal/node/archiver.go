@@ -8,8 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -21,6 +23,7 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/partlog/replication"
+	"vaselka/internal/transport/suspension"
 )
 
 type archiverRole struct {
@@ -65,12 +68,23 @@ func (r *archiverRole) setUp(node *Node) error {
 		ConfirmCaches: func(ctx context.Context) error {
 			return cmp.Or(channels.WaitUntilConfirmed(ctx), broadcasts.WaitUntilConfirmed(ctx))
 		},
-		GetAudience: archiver.NewAudienceMeter(listReports),
+		GetAudience: archiver.NewAudienceMeter(listReports), ReadClocks: selectClockReader(node.config.archiveURL),
 	})
 	node.addTask(recorder.Run)
 	node.addTask(func(ctx context.Context) { recorder.StoreReplayUsage(ctx, listReports) })
 	node.localDrainSteps = append(node.localDrainSteps, recorder.Drain)
 	return nil
+}
+
+// selectClockReader returns archiver.Config.ReadClocks. Only Linux names its boots.
+func selectClockReader(archiveURL string) func() archiver.ClockReading {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || !strings.HasPrefix(strings.ToLower(archiveURL), "file:") {
+		return nil
+	}
+	return func() archiver.ClockReading {
+		return archiver.ClockReading{BootID: strings.TrimSpace(string(bootID)), Uptime: suspension.ReadBootTime(), WallTime: time.Now().UTC()}
+	}
 }
 
 // collectChannelChanges returns a function that takes the newest state of each channel that has changed since its last call.

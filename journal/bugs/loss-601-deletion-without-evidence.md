@@ -41,8 +41,27 @@ to its own last date, less any jump of its dates.
 A pass with due reviews makes two more requests to the store and one to etcd. A new recording reads its predecessor. A change of the retention reads the store first, and a control node
 reads each channel once at its start. Media that is uploaded late expires as much later, and a stalled show is not trimmed.
 
-A local `file://` store has the archiver's clock, so a machine that runs the whole cluster still has only one. Two shows that are uploaded at the same moment, after an outage, are ordered by date.
+Two shows that are uploaded at the same moment, after an outage, are ordered by date.
+
+## A single clock
+
+A local `file://` store has the archiver's clock, so a step of that still expired recordings. The archiver now compares it with `CLOCK_BOOTTIME`, and keeps each step of a minute or more in its data directory,
+with the boot's ID. A recording's age omits the steps that can have followed its last upload. A date that fits both sides of a step takes the smaller age. After a boot, the downtime is such a step for an hour,
+and then only as far as the clock has been set back since.
+
+| Option | Why not |
+|---|---|
+| One trusted time that follows the uptime | A machine that boots in 1970 and is then set would never expire anything again. |
+| Believing any step after a day | A clock that stays wrong would still delete, although the uptime disproves it. |
+| etcd's time | On a single machine it is the same clock, and a lease does not count downtime. |
+| Storing the later date in the review | Once a clock that was a year ahead is corrected, the review would be a year late. It is postponed in memory instead. |
+| Never counting downtime | A machine that runs for an hour a day would keep media for 24 times its retention. |
+
+**What cannot be fixed.** A machine that boots with a clock that is a year ahead has the same disks and clocks as one that was off for a year. The second must delete, so without an outside clock the first does too.
+
+**Cost.** After a boot, expiry is late by the downtime, for at most an hour. A paused virtual machine whose uptime stops delays it by the pause. A running show that a step has passed is trimmed as much later.
+An archiver with a new data directory knows no earlier step. The fix was tested in virtual time only.
 
 ## Tests
 
-`janitor_test.go` in `internal/archive/archiver`, `history_test.go` in `internal/archive`, and `retention_test.go` in `internal/control`.
+`janitor_test.go` and `clock_steps_test.go` in `internal/archive/archiver`, `history_test.go` in `internal/archive`, and `retention_test.go` in `internal/control`.

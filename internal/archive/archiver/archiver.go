@@ -50,8 +50,10 @@ type Config struct {
 	// ConfirmCaches blocks until the functions above reflect every write to etcd that completed before the call.
 	ConfirmCaches func(context.Context) error
 	GetAudience   func(channelName string) Audience
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// ReadClocks is nil if the store has a clock of its own.
+	ReadClocks func() ClockReading
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Broadcast names a channel that has a writer, and the writer's region.
@@ -101,7 +103,7 @@ func New(ctx context.Context, config Config) *Archiver {
 	a := &Archiver{
 		Config: config, uploadSlots: semaphore.NewWeighted(maxUploadCount),
 		warnings: rate.Sometimes{Interval: time.Second}, uploaders: map[archive.RecordingID]*uploader{},
-		backlog: originBacklog{offeredAt: map[uint64]time.Time{}}, reviews: reviewQueue{reviews: map[reviewKey]archive.Review{}},
+		backlog: originBacklog{offeredAt: map[uint64]time.Time{}}, reviews: reviewQueue{reviews: map[reviewKey]archive.Review{}, postponedUntil: map[reviewKey]time.Time{}},
 	}
 	a.spool = spool{
 		files: config.Spool, measureLimit: config.MeasureSpoolLimit, measureFreeSize: config.MeasureFreeSize, onCorruption: a.reportCorruption, logger: config.Logger,

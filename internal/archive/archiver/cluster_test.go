@@ -75,6 +75,8 @@ type testCluster struct {
 	subscriptionDelay time.Duration
 	// dateOffset is the error of the writer's clock.
 	dateOffset time.Duration
+	// readClocks is Config.ReadClocks.
+	readClocks func() ClockReading
 	// listOrigins and dialer reach a testOrigin.
 	listOrigins func() []topology.Node
 	dialer      wire.Dialer
@@ -176,7 +178,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		archiver := New(ctx, Config{
 			MeasureFreeSize: func() int64 { return 0 },
 			Self:            node.Node, Directory: c, Archive: archive.New(listingCounter{store, &c.listingCount}), Spool: spool, MeasureSpoolLimit: func(int64) int64 { return c.getSpoolLimit() },
-			ListOrigins: c.listOrigins, ListSubscriptions: c.listChannels, Dialer: c.dialer,
+			ListOrigins: c.listOrigins, ListSubscriptions: c.listChannels, Dialer: c.dialer, ReadClocks: c.readClocks,
 			Watch: c.watchChannel, ListBroadcasts: c.listBroadcasts, FindChannel: c.findChannel,
 			TakeChannelChanges: func() (map[string]archive.Channel, bool) {
 				changes := map[string]archive.Channel{channelName: c.getChannel()}

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/archive"
+	"vaselka/internal/archive/objectstore"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/transport/wait"
 )
@@ -27,6 +29,8 @@ const (
 	creationTimeout = time.Hour
 	// confirmationTimeout bounds the wait for etcd before the reviews of a pass.
 	confirmationTimeout = 3 * time.Second
+	// clockHistoryKey is in the spool's directory.
+	clockHistoryKey = "clock-steps"
 )
 
 // janitor applies retention to the recordings of the channels that rank this node first, deleted channels included.
@@ -39,12 +43,21 @@ type janitor struct {
 	// Both precede every read of settings by the reviews of a pass.
 	storeTime, agreedTime time.Time
 	startedAt             time.Time
+	// clocks is empty without ReadClocks. clocksStoredAt is the time of its last write.
+	clocks         clockHistory
+	clocksStoredAt time.Time
 
 	assignments assigner
 }
 
 func (a *Archiver) startJanitor(ctx context.Context) {
 	j := &janitor{Archiver: a, catalog: newCatalog(a), startedAt: time.Now()}
+	if a.ReadClocks != nil {
+		if data, _, err := a.Spool.Get(ctx, clockHistoryKey); err == nil && json.Unmarshal(data, &j.clocks) != nil {
+			j.clocks = clockHistory{}
+		}
+		j.observeClocks(ctx)
+	}
 	a.tasks.Go(func() { a.copyEarlierRoots(ctx) })
 	for _, runPass := range []func(context.Context) error{j.runPass, j.catalog.runPass} {
 		a.tasks.Go(func() {
@@ -74,8 +87,37 @@ func (a *Archiver) copyEarlierRoots(ctx context.Context) {
 	}
 }
 
+// observeClocks must not run during a review.
+func (j *janitor) observeClocks(ctx context.Context) {
+	if j.ReadClocks == nil {
+		return
+	}
+	hasStep := j.clocks.addReading(j.ReadClocks())
+	if hasStep || time.Since(j.clocksStoredAt) >= archive.MaxClockError {
+		data, err := json.Marshal(j.clocks)
+		if j.clocksStoredAt = time.Now(); err == nil {
+			err = j.Spool.Put(objectstore.WithReserve(ctx), clockHistoryKey, data)
+		}
+		if err != nil && ctx.Err() == nil {
+			j.warn("after a restart, retention may not notice that the wall clock was set", "error", err)
+		}
+	}
+}
+
+// findRetentionTime returns agreedTime, less what the wall clock has gained on the elapsed time since the recording's dates.
+func (j *janitor) findRetentionTime(recording *archive.Recording) time.Time {
+	date := recording.StartDate
+	if recording.IsEnded {
+		date = recording.GetAppendTime()
+	}
+	if lead := j.clocks.measureLead(date); lead > 0 {
+		return slices.MinFunc([]time.Time{j.agreedTime, j.clocks.Last.WallTime.Add(-lead)}, time.Time.Compare)
+	}
+	return j.agreedTime
+}
+
 func (j *janitor) runPass(ctx context.Context) error {
-	if !j.catalog.applyChanges() { // An operator may have lengthened a retention.
+	if j.observeClocks(ctx); !j.catalog.applyChanges() { // An operator may have lengthened a retention.
 		return nil
 	}
 	// Each pass starts with current settings, and what it leaves is still due in the next.
@@ -98,7 +140,7 @@ func (j *janitor) runPass(ctx context.Context) error {
 			j.reviews.removeReview(review)
 			continue
 		}
-		isDue := review.DueSeconds <= now.Unix()
+		isDue := review.DueSeconds <= now.Unix() && !j.reviews.isPostponed(review)
 		if isDue && prepareOnce() != nil {
 			j.reviews.requestListing() // This one may be incomplete.
 			return prepareOnce()
@@ -121,6 +163,7 @@ func (j *janitor) prepareReviews(ctx context.Context) (err error) {
 	}
 	now := time.Now().UTC()
 	j.agreedTime = slices.MinFunc([]time.Time{now, j.storeTime}, time.Time.Compare)
+	j.observeClocks(ctx)
 	if now.Sub(j.storeTime).Abs() > archive.MaxClockError {
 		j.warn("this node's clock differs from the store's, and retention follows the earlier one", "local_time", now, "store_time", j.storeTime)
 	}
@@ -157,7 +200,16 @@ func (j *janitor) reviewRecording(ctx context.Context, review archive.Review) er
 		dueDate, err = j.applyRetention(ctx, recording)
 	}
 	if err == nil && !dueDate.IsZero() {
-		err = j.scheduleReview(ctx, archive.Review{ID: review.ID, DueSeconds: max(dueDate.Unix(), review.DueSeconds) + 1})
+		next := archive.Review{ID: review.ID, DueSeconds: max(dueDate.Unix(), review.DueSeconds) + 1}
+		// The stored date omits the clock's lead, which a correction would turn into a delay.
+		if retentionTime := j.findRetentionTime(recording); retentionTime.Before(j.agreedTime) {
+			maxDelay := interruptionDelay
+			if recording.IsEnded {
+				maxDelay = bootSettlingDuration
+			}
+			j.reviews.postponeReview(next, min(dueDate.Sub(retentionTime), maxDelay))
+		}
+		err = j.scheduleReview(ctx, next)
 	}
 	if err != nil {
 		return fmt.Errorf("recording %v: %w", review.ID, err)
@@ -180,7 +232,7 @@ func (j *janitor) applyRetention(ctx context.Context, recording *archive.Recordi
 	if err != nil {
 		return time.Time{}, err
 	}
-	if dueDate, err = recording.ApplyRetention(ctx, channel.Settings, j.agreedTime); interruptionTime.After(j.agreedTime) && interruptionTime.Before(dueDate) {
+	if dueDate, err = recording.ApplyRetention(ctx, channel.Settings, j.findRetentionTime(recording)); interruptionTime.After(j.agreedTime) && interruptionTime.Before(dueDate) {
 		dueDate = interruptionTime
 	}
 	return dueDate, err

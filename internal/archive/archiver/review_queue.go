@@ -24,6 +24,8 @@ type reviewQueue struct {
 	mutex       sync.Mutex
 	reviews     map[reviewKey]archive.Review
 	listingTime time.Time
+	// postponedUntil has monotonic times, before which reviews are skipped whatever their dates.
+	postponedUntil map[reviewKey]time.Time
 }
 
 // startListing reports whether a listing is due.
@@ -32,6 +34,7 @@ func (q *reviewQueue) startListing(now time.Time) (isDue bool) {
 	defer q.mutex.Unlock()
 	if isDue = !now.Before(q.listingTime); isDue {
 		q.listingTime = now.Add(listingInterval)
+		maps.DeleteFunc(q.postponedUntil, func(_ reviewKey, endTime time.Time) bool { return endTime.Before(now) })
 	}
 	return isDue
 }
@@ -48,6 +51,18 @@ func (q *reviewQueue) addReview(review archive.Review) {
 	if review.DueSeconds <= time.Now().Add(listingInterval).Unix() {
 		q.reviews[reviewKey{review.ID, review.DueSeconds}] = review
 	}
+}
+
+func (q *reviewQueue) postponeReview(review archive.Review, delay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.postponedUntil[reviewKey{review.ID, review.DueSeconds}] = time.Now().Add(delay)
+}
+
+func (q *reviewQueue) isPostponed(review archive.Review) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return time.Now().Before(q.postponedUntil[reviewKey{review.ID, review.DueSeconds}])
 }
 
 func (q *reviewQueue) removeReview(review archive.Review) {
