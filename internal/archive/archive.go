@@ -60,7 +60,9 @@ const IdentityKey = "v1/identity"
 
 // OpenStore returns the store of an archive at a URL of objectstore.Open. registry is nil on a node that only reads.
 func OpenStore(url string, registry objectstore.Registry) (*objectstore.SharedStore, error) {
-	return objectstore.OpenShared(url, objectstore.SharedConfig{IdentityKey: IdentityKey, LegacyPrefix: channelPrefix, HistoryPrefix: historyPrefix, Registry: registry})
+	return objectstore.OpenShared(url, objectstore.SharedConfig{
+		IdentityKey: IdentityKey, LegacyPrefix: channelPrefix, HistoryPrefix: historyPrefix, MountTablePath: "/etc/fstab", Registry: registry,
+	})
 }
 
 // Open returns the archive in a store that a cluster has used.

@@ -47,7 +47,11 @@ uses a directory before that decision, which also keeps it out of a used mount p
 | Always require the operator's empty file | Every upgrade with a `file://` store would stop recording. |
 | Compare the times of the roots | An archiver of the previous release can still review a recording in the mount point. |
 
-If every upgraded node has started before its mount, none has seen the store, and the mount point is still taken. An edge in that state answers 404 for recordings until the mount.
+If every upgraded node has started before its mount, none has seen the store. So a directory also gets no identity while `/etc/fstab` lists a mount point on its path that has its parent's device.
+The kernel's list of mounts would not do, because the systemd unit's `ReadWritePaths` binds that path. A stale line costs the operator's empty file, and archivers spool until then.
+
+**What cannot be fixed.** A mount that a script or a systemd unit makes later leaves no trace that the nodes read. Its mount point then has the same files as a local store whose last show was as long ago,
+and etcd has forgotten later shows after a minute. The local store must be accepted, or every such upgrade stops recording. An edge in either state answers 404 for recordings until the mount.
 
 ## Cost
 

@@ -34,6 +34,8 @@ type SharedConfig struct {
 	IdentityKey, LegacyPrefix string
 	// HistoryPrefix has directories that change only when a broadcast is added.
 	HistoryPrefix string
+	// MountTablePath is that of the fstab(5), which need not exist.
+	MountTablePath string
 	// Registry is nil on a node that only reads.
 	Registry Registry
 }
@@ -143,6 +145,13 @@ func (s *SharedStore) readOrCreateIdentity(ctx context.Context) (string, error) 
 // checkCreation returns an error unless a store without an identity may get one. An operator's empty IdentityKey shows that a
 // directory is not a mount point.
 func (s *SharedStore) checkCreation(ctx context.Context, hasEmptyIdentity bool) error {
+	if s.directory != nil && !hasEmptyIdentity {
+		if _, err := runInterruptibly(ctx, s.store.(*interruptibleStore), func() (struct{}, error) {
+			return struct{}{}, checkMounts(s.MountTablePath, s.directory.root)
+		}); err != nil {
+			return fmt.Errorf("%w; mount the store, or if this is it, create the empty file %s in it", err, s.IdentityKey)
+		}
+	}
 	if s.hasLegacyObjects(ctx) {
 		if s.directory == nil || hasEmptyIdentity {
 			return nil

@@ -3,6 +3,7 @@ package objectstore_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -249,6 +250,27 @@ func TestUsedMountPointDoesNotReplaceAStoreThatAnotherNodeHasSeen(t *testing.T) 
 
 	require.NoError(t, os.WriteFile(mountPoint+"-covered/identity", nil, 0o600))
 	require.NoError(t, openShared(t, mountPoint+"-covered", &testRegistry{useTime: seenTime}).Put(t.Context(), "a/1"), "the operator decides")
+}
+
+func TestMountPointOfTheMountTableDoesNotBecomeTheStore(t *testing.T) {
+	for format, isRefused := range map[string]bool{
+		"/dev/sda1 / ext4 defaults 0 1\nserver:/export %s nfs defaults 0 0\n": true,
+		"LABEL=store\t%s/store/\txfs\r\n":                                     true,
+		"#server:/export %s nfs defaults 0 0\n":                               false,
+		"server:/export %s/st nfs defaults 0 0\n":                             false,
+		"/data %s none bind 0 0\n":                                            false,
+	} {
+		mountPoint := createLegacyDirectory(t, "first", time.Unix(1_700_000_000, 0))
+		store := openShared(t, mountPoint, new(testRegistry))
+		store.MountTablePath = filepath.Join(t.TempDir(), "fstab")
+		require.NoError(t, os.WriteFile(store.MountTablePath, fmt.Appendf(nil, format, filepath.Dir(mountPoint)), 0o600))
+		if isRefused {
+			require.ErrorContains(t, store.EstablishIdentity(t.Context()), "nothing is mounted", format)
+			requireUnavailable(t, store)
+			require.NoError(t, os.WriteFile(mountPoint+"/identity", nil, 0o600))
+		}
+		require.NoError(t, store.EstablishIdentity(t.Context()), format)
+	}
 }
 
 func TestKnownIssueUsedMountPointBecomesTheStoreIfNoNodeHasSeenAnother(t *testing.T) {
