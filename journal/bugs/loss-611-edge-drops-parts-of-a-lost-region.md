@@ -13,3 +13,10 @@
 **Cost.** Up to 5 s of the watched rungs stay for 12 s longer after each new timeline.
 
 **Test.** `TestEdgeKeepsThePayloadsOfAnInterruptedTimeline`.
+
+## What remains
+
+Listed parts that no other region has received, and an encoder's cue in them, are unavailable while their region is. A part is listed after a commit within one region, which takes less than the way to
+another. A region that is lost in between has the only copies, whatever is sent in the background. So a fix must list a part only once a second region has stored it. That adds the round trip, 40 to 80 ms in the
+tests, to every part and deal, sends every rung of every channel over the far link, and stops a show whenever that link fails. A copy in the background would pay for the same traffic, and still lose the last
+parts. Neither was built.
