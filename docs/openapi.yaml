@@ -857,7 +857,7 @@ components:
       properties:
         name: { type: string }
         drained: { type: boolean, description: The drain is complete once node_count is 0 }
-        node_count: { type: integer, description: Running nodes other than control nodes }
+        node_count: { type: integer, description: "Registered nodes other than control nodes, also those that this control node cannot reach" }
         broadcast_count: { type: integer, description: Live broadcasts that its origins write }
         fixed_hosts:
           type: array

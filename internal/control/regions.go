@@ -35,15 +35,26 @@ func (a *API) listRegions(request *http.Request, _ noBody) (admin.RegionList, er
 
 func (a *API) describeRegion(name string) admin.Region {
 	region := admin.Region{Name: name, IsDrained: slices.Contains(a.DrainedRegions.ListCachedNames(), name), FixedHosts: []admin.FixedHost{}}
+	// The counts come from etcd, because this control node may get no reports from nodes that run.
+	isCounted := map[string]bool{}
+	for _, role := range topology.ListRoles() {
+		for _, node := range a.Directory.ListNodes(role) {
+			if node.Region == name && role != topology.RoleControl {
+				isCounted[node.Name] = true
+			}
+		}
+	}
+	region.NodeCount = len(isCounted)
+	for _, entry := range a.States.ListCached() {
+		if entry.Value.IsLive() && isCounted[entry.Value.WriterName()] {
+			region.BroadcastCount++
+		}
+	}
 	for node, report := range a.listReports(topology.ListRoles()...) {
-		if node.Region != name || node.Role == topology.RoleControl {
+		if !isCounted[node.Name] {
 			continue
 		}
-		region.NodeCount++
 		for channelName, channel := range report.SelectChannels(nil) {
-			if state := a.States.Cached(channelName).Value; state.IsLive() && state.WriterName() == node.Name {
-				region.BroadcastCount++
-			}
 			for _, input := range []*status.Ingest{channel.Ingest, channel.StandbyIngest} {
 				if input != nil && input.Protocol != "whip" {
 					region.FixedHosts = append(region.FixedHosts, admin.FixedHost{ChannelName: channelName, NodeName: node.Name, Protocol: input.Protocol})

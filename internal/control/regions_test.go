@@ -40,6 +40,10 @@ func TestRegionsAreChecked(t *testing.T) {
 		list, err := f.client.ListRegions(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, admin.Region{Name: "west", IsDrained: true, NodeCount: 2, FixedHosts: []admin.FixedHost{}}, list.Regions[2])
+		clear(f.reports) // The link to the region fails.
+		unreachable, err := f.client.ListRegions(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, list, unreachable)
 
 		_, err = f.client.ProvisionChannel(t.Context(), "shop", "")
 		require.NoError(t, err)

@@ -11,7 +11,7 @@ type Region struct {
 	Name string `json:"name"`
 	// IsDrained reports that an operator has taken the region out of service. That is complete once NodeCount is 0.
 	IsDrained bool `json:"drained"`
-	// NodeCount counts the running nodes other than control nodes, and BroadcastCount the live broadcasts that its origins write.
+	// NodeCount counts the registered nodes other than control nodes, and BroadcastCount the live broadcasts that its origins write.
 	NodeCount      int `json:"node_count"`
 	BroadcastCount int `json:"broadcast_count"`
 	// FixedHosts lists the hosts that are connected to the region, and cannot leave it by themselves.
