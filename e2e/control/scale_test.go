@@ -69,7 +69,10 @@ type lightNode struct {
 	directory    *metadata.Directory
 	registration *metadata.Registration
 	tables       []*metadata.Table[struct{}]
-	stop         context.CancelFunc
+	// states is nil except at an origin.
+	states    *metadata.Selection[struct{}]
+	untilStop context.Context
+	stop      context.CancelFunc
 }
 
 type fleet struct {
@@ -148,7 +151,7 @@ func (f *fleet) startNode(index int) *lightNode {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(f.b, err)
 	ctx, stop := context.WithCancel(f.b.Context())
-	node := &lightNode{machineIndex: machineIndex, client: client, directory: metadata.NewDirectory(client), stop: stop, self: topology.Node{
+	node := &lightNode{machineIndex: machineIndex, client: client, directory: metadata.NewDirectory(client), untilStop: ctx, stop: stop, self: topology.Node{
 		Name: name, Role: role, BootID: client.BootID(), Zone: launcher.FormatZone(index), Machine: fmt.Sprint(machineIndex),
 		PeerAddress: listener.Addr().String(), URL: "http://" + name + ".example.com", TLSURL: "https://" + name + ".example.com",
 	}}
@@ -166,11 +169,11 @@ func (f *fleet) startNode(index int) *lightNode {
 		node.tables, tasks = append(node.tables, table), append(tasks, table.Run)
 	}
 	if role == topology.RoleOrigin {
-		states := metadata.NewSelection(metadata.NewTable[struct{}](client, "logs"), func(metadata.Entry[struct{}], int64) {})
+		node.states = metadata.NewSelection(metadata.NewTable[struct{}](client, "logs"), func(metadata.Entry[struct{}], int64) {})
 		for offset := range logWatcherCount * *machineChannelCount {
-			states.AddKey(fmt.Sprint("channel-", (machineIndex**machineChannelCount+offset)%(*fleetMachineCount**machineChannelCount)))
+			node.states.AddKey(fmt.Sprint("channel-", (machineIndex**machineChannelCount+offset)%(*fleetMachineCount**machineChannelCount)))
 		}
-		tasks = append(tasks, states.Run, metadata.NewWitness(client, node.self, f.b.TempDir()).Run)
+		tasks = append(tasks, node.states.Run, metadata.NewWitness(client, node.self, f.b.TempDir()).Run)
 	}
 	for _, task := range tasks {
 		f.tasks.Go(func() { task(ctx) })

@@ -32,7 +32,9 @@ type largeCluster struct {
 	swapDelay  time.Duration
 	// swapError, unless it is nil, is the immediate result of each swap.
 	swapError error
-	capacity  int
+	// onSwap, unless it is nil, sees each request, and returns whether etcd holds it for failureTimeout and then refuses it.
+	onSwap   func([]StateSwap) (isRefused bool)
+	capacity int
 	// writeCount counts the writes of states, requestCount their batches, and eventCount their deliveries to watchers.
 	writeCount, requestCount, eventCount int
 }
@@ -147,7 +149,7 @@ func (n *testNode) Send(nodeName string, message *Message) {
 
 func (n *testNode) SwapStates(swaps []StateSwap, done func([]SwapResult)) {
 	c, results := n.cluster, make([]SwapResult, len(swaps))
-	if c.requestCount++; c.isEtcdDown {
+	if c.requestCount++; c.onSwap != nil && c.onSwap(swaps) || c.isEtcdDown {
 		n.schedule(time.Second, func() { done(slices.Repeat([]SwapResult{{Err: ErrUnavailable}}, len(swaps))) })
 		return
 	}

@@ -35,8 +35,10 @@ type Environment interface {
 
 // StateSwap replaces Previous, the state that a channel's key has at Revision, with Next.
 type StateSwap struct {
-	Channel        string
-	Cause          WriteCause
+	Channel string
+	Cause   WriteCause
+	// Priority orders the requests that wait at an overloaded etcd. The first swap of a request has its highest.
+	Priority       SwapPriority
 	Revision       int64
 	Previous, Next State
 	// Events are those of the change. The same transaction adds them to the outbox.

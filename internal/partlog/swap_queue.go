@@ -3,6 +3,7 @@ package partlog
 import (
 	"cmp"
 	"errors"
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -13,10 +14,11 @@ import (
 const (
 	// MaxSwapCount swaps of up to four writes each stay within etcd's limit of 128 operations per transaction.
 	MaxSwapCount = 32
-	// maxSwapRequestCount requests are in flight at once. With regions, a request spends most of its time on the way to etcd's leader.
+	// maxSwapRequestCount requests of one class or a higher one are in flight at once. With regions, a request spends most of its time on the way to etcd's leader.
 	maxSwapRequestCount, maxRegionalSwapRequestCount = 2, 8
 	// maxSaturatedSwapCount applies while the node lacks CPU time. Each new writer adds its encoder's replay to the queues in which the
 	// running channels and the more watched takeovers wait. The next request follows through those queues, so the rate adapts to them.
+	// It also applies to overloadedClasses, so that etcd receives fewer bytes in vain, and only the most watched channels of each origin.
 	maxSaturatedSwapCount = 8
 	// The delay after a channel's failed swap doubles from the first of these to the second, and is up to half as long again at random.
 	minSwapRetryDelay, maxSwapRetryDelay = probeInterval / 2, 4 * probeInterval
@@ -38,14 +40,40 @@ const (
 	rankDueRepair
 	rankChange
 	rankStart
+	// rankEvents is that of a write which no viewer waits for. A proposal of its channel with a lower rank replaces it.
+	rankEvents
 	// rankRepair waits for the end of all takeovers, and for an idle etcd or repairSwapInterval. Any other proposal of its channel replaces it.
 	rankRepair
 )
 
+// SwapPriority is higher for a more urgent swap. The writes of other roles, such as an operator's, have 0.
+type SwapPriority int8
+
+// These are the classes of swaps. A request has swaps of one class, and never waits for one of a lower class, which an overloaded etcd may hold
+// for over a second. A takeover adds the logarithm of its audience to PriorityTakeover.
+const (
+	PriorityEvents   SwapPriority = -2
+	PriorityChange   SwapPriority = -1
+	PriorityTakeover SwapPriority = 1
+)
+
+func (r swapRank) getClass() SwapPriority {
+	switch r {
+	case rankEncoderTakeover, rankOtherTakeover:
+		return PriorityTakeover
+	case rankEvents:
+		return PriorityEvents
+	}
+	return PriorityChange
+}
+
 // swapQueue holds the channels whose proposal has not been sent.
 type swapQueue struct {
-	channels     []*channel
-	requestCount int
+	channels []*channel
+	// requestClasses has the class of each request in flight.
+	requestClasses []SwapPriority
+	// overloadedClasses are those whose last request has timed out, or was refused after a wait. They have one request in flight.
+	overloadedClasses []SwapPriority
 	// isCollecting reports that sendQueuedSwaps is about to run, or is running.
 	isCollecting bool
 	// repairDueAt is repairSwapInterval after the last request with a swap of rankRepair.
@@ -74,6 +102,8 @@ func (c *channel) rankSwap(cause WriteCause) swapRank {
 	switch {
 	case cause == writeDropMember || cause == writeRepairDone:
 		return rankRepair
+	case cause == writeEvents:
+		return rankEvents
 	case cause != writeIntent && cause != writeGeneration:
 		return rankChange
 	case !c.state.HasWriter():
@@ -85,12 +115,13 @@ func (c *channel) rankSwap(cause WriteCause) swapRank {
 }
 
 func (c *channel) canPropose() bool {
-	return !c.isSwapping && (c.queuedSwap == nil || c.queuedSwap.rank == rankRepair) && c.node.readClock() >= c.swapRetryAt
+	return !c.isSwapping && (c.queuedSwap == nil || c.queuedSwap.rank >= rankEvents) && c.node.readClock() >= c.swapRetryAt
 }
 
 // propose replaces the observed state, unless a proposal is in progress. advance repeats it until it is observed.
 func (c *channel) propose(state State, cause WriteCause) {
-	if !c.canPropose() || cause == writeEvents && c.node.readClock() < c.eventSwapDueAt {
+	rank := c.rankSwap(cause)
+	if !c.canPropose() || cause == writeEvents && c.node.readClock() < c.eventSwapDueAt || rank >= rankEvents && c.queuedSwap != nil && c.queuedSwap.rank == rankEvents {
 		return
 	}
 	n, q := c.node, &c.node.swaps
@@ -99,7 +130,10 @@ func (c *channel) propose(state State, cause WriteCause) {
 	}
 	swap := StateSwap{Channel: c.name, Cause: cause, Revision: c.revision, Previous: c.state, Captions: state.unqueuedCaptions, ChannelRevision: c.findOldestChannelRevision()}
 	swap.Next, swap.Events = state.takeEvents(n.environment.WallTime())
-	c.queuedSwap = &queuedSwap{swap, c.rankSwap(cause)}
+	if swap.Priority = rank.getClass(); rank == rankEncoderTakeover {
+		swap.Priority += SwapPriority(1 + bits.Len(uint(c.roundViewerCount())))
+	}
+	c.queuedSwap = &queuedSwap{swap, rank}
 	if !q.isCollecting && n.maySendSwap(c.queuedSwap.rank) {
 		n.sendSwaps([]*channel{c})
 	} else if !c.isInSwapQueue {
@@ -108,15 +142,21 @@ func (c *channel) propose(state State, cause WriteCause) {
 }
 
 func (n *Node) maySendSwap(rank swapRank) bool {
-	switch {
-	case rank == rankRepair && (n.shedding.hasUrgentTakeovers || n.swaps.requestCount > 0 && n.readClock() < n.swaps.repairDueAt):
-		return false
-	case n.saturation.delay >= SaturatedDelay && n.config.Self.Region == "":
-		return n.swaps.requestCount == 0
-	case n.config.Self.Region != "":
-		return n.swaps.requestCount < maxRegionalSwapRequestCount
+	requestCount := 0
+	for _, class := range n.swaps.requestClasses {
+		if class >= rank.getClass() {
+			requestCount++
+		}
 	}
-	return n.swaps.requestCount < maxSwapRequestCount
+	switch {
+	case rank == rankRepair && (n.shedding.hasUrgentTakeovers || len(n.swaps.requestClasses) > 0 && n.readClock() < n.swaps.repairDueAt):
+		return false
+	case n.saturation.delay >= SaturatedDelay && n.config.Self.Region == "", slices.Contains(n.swaps.overloadedClasses, rank.getClass()):
+		return requestCount == 0
+	case n.config.Self.Region != "":
+		return requestCount < maxRegionalSwapRequestCount
+	}
+	return requestCount < maxSwapRequestCount
 }
 
 // sendQueuedSwaps fills the free requests, in the order of rank and then of audience.
@@ -141,7 +181,11 @@ func (n *Node) sendQueuedSwaps() {
 	slices.SortFunc(q.channels, func(a, b *channel) int { return cmp.Or(cmp.Compare(getRank(a), getRank(b)), compareAudiences(a, b)) })
 	var batch []*channel
 	for _, c := range q.channels {
-		if !n.maySendSwap(c.queuedSwap.rank) || c.queuedSwap.rank == rankRepair && len(batch) > 0 && batch[0].queuedSwap.rank < rankDueRepair {
+		if len(batch) > 0 && batch[0].queuedSwap.rank.getClass() != c.queuedSwap.rank.getClass() {
+			n.sendSwaps(batch)
+			batch = nil
+		}
+		if !n.maySendSwap(c.queuedSwap.rank) {
 			continue
 		}
 		if c.renewQueuedSwap(); c.queuedSwap != nil {
@@ -151,7 +195,7 @@ func (n *Node) sendQueuedSwaps() {
 			n.addSwapLoad(swap, 1)
 			defer n.addSwapLoad(swap, -1)
 		}
-		if len(batch) == MaxSwapCount || len(batch) >= maxSaturatedSwapCount && n.saturation.delay >= SaturatedDelay {
+		if len(batch) == MaxSwapCount || len(batch) >= maxSaturatedSwapCount && (n.saturation.delay >= SaturatedDelay || slices.Contains(q.overloadedClasses, batch[0].queuedSwap.rank.getClass())) {
 			n.sendSwaps(batch)
 			batch = nil
 		}
@@ -176,17 +220,23 @@ func (c *channel) renewQueuedSwap() {
 
 func (n *Node) sendSwaps(channels []*channel) {
 	swaps, startedAt := make([]StateSwap, len(channels)), n.readClock()
+	class := channels[0].queuedSwap.rank.getClass()
 	for index, c := range channels {
 		if c.queuedSwap.rank == rankRepair {
 			n.swaps.repairDueAt = startedAt + repairSwapInterval
 		}
 		swaps[index], c.queuedSwap, c.isSwapping = c.queuedSwap.StateSwap, nil, true
 	}
-	n.swaps.requestCount++
+	n.swaps.requestClasses = append(n.swaps.requestClasses, class)
 	n.environment.SwapStates(swaps, func(results []SwapResult) {
-		n.swaps.requestCount--
+		requestIndex := slices.Index(n.swaps.requestClasses, class)
+		n.swaps.requestClasses = slices.Delete(n.swaps.requestClasses, requestIndex, requestIndex+1)
 		if now := n.readClock(); now-startedAt > probeInterval {
 			n.budget.slowUntil = now + slowSwapPeriod
+		}
+		n.swaps.overloadedClasses = slices.DeleteFunc(n.swaps.overloadedClasses, func(other SwapPriority) bool { return other == class })
+		if n.readClock()-startedAt >= failureTimeout && !slices.ContainsFunc(results, func(result SwapResult) bool { return result.Err == nil }) {
+			n.swaps.overloadedClasses = append(n.swaps.overloadedClasses, class)
 		}
 		n.swaps.isCollecting = true
 		for index, c := range channels {

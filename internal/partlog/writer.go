@@ -314,10 +314,10 @@ func (w *Writer) updateState() {
 		next = next.changeBroadcast(playlistsUnlisted{})
 	}
 	cause := writeBroadcast
-	if isCurrent && state.hasUnrecordedEvents(w.lastCommitted) {
-		cause = writeEvents
-	} else if isCurrent && isLimitNear {
+	if isCurrent && isLimitNear { // The channel stops at the limit, so the write must not have the priority of events.
 		cause = writeLimit
+	} else if isCurrent && state.hasUnrecordedEvents(w.lastCommitted) {
+		cause = writeEvents
 	}
 	w.channel.propose(w.captions.recordCaptions(w.removeRepairedStores(next)), cause)
 }

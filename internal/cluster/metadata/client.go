@@ -96,7 +96,7 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger, o
 		connection, err := grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
 			grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 			grpc.WithPerRPCCredentials(client.secret),
-			grpc.WithNoProxy(),
+			grpc.WithNoProxy(), grpc.WithStatsHandler(queueReportHandler{}),
 			grpc.WithStaticConnWindowSize(FlowControlWindowSize), grpc.WithStaticStreamWindowSize(FlowControlWindowSize),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: requestTimeout}),
@@ -203,6 +203,7 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 // election ends. An overdue write is therefore repeated only after a linearizable read. The read ends with the
 // election, finds a member that works, and under overload waits behind the write, which is then not repeated at all.
 // The write is also repeated at once if the leader changes, and between regions if another member answers a ping first.
+// It is not repeated while a member reports that it is queued, nor after ErrOverloaded.
 //
 // If isRepeated, a response with a failed comparison does not prove that the transaction had no effect.
 func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverpb.TxnRequest) (response *etcdserverpb.TxnResponse, isRepeated bool, err error) {
@@ -215,13 +216,17 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 	memberIndex := int(c.preferredIndex.Load())
 	nearerIndexes := c.findNearerMember(ctx, memberIndex)
 	for failureCount, repeatCount := 0, 0; ; {
+		readEnded, isQueued := make(chan struct{}), new(atomic.Bool)
 		startAttempt(ctx, c, memberIndex, func(ctx context.Context, member *member) (*etcdserverpb.TxnResponse, error) {
-			return member.Txn(ctx, transaction)
+			return member.Txn(context.WithValue(ctx, queuedFlagKey{}, isQueued), transaction)
 		}, results)
-		readEnded := make(chan struct{})
 		readTimer := time.AfterFunc(c.hedgeDelay()<<repeatCount, func() {
-			defer close(readEnded)
-			c.selectWorkingMember(ctx)
+			if !isQueued.Load() {
+				c.selectWorkingMember(ctx)
+			}
+			if !isQueued.Load() {
+				close(readEnded)
+			}
 		})
 		select {
 		case <-readEnded:
@@ -240,7 +245,7 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 				memberIndex, repeatCount = result.memberIndex, repeatCount+1
 				continue
 			}
-			if failureCount++; failureCount == len(c.members) {
+			if failureCount++; failureCount == len(c.members) || errors.Is(result.err, ErrOverloaded) {
 				return nil, false, fmt.Errorf("%w: %w", ErrUnavailable, result.err)
 			}
 			memberIndex = (result.memberIndex + 1) % len(c.members)

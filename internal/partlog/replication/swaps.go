@@ -17,7 +17,7 @@ func (e environment) SwapStates(swaps []partlog.StateSwap, done func([]partlog.S
 }
 
 func (e environment) commitSwaps(swaps []partlog.StateSwap) []partlog.SwapResult {
-	ctx, cancel := context.WithTimeout(e.ctx, partlog.ProgressTimeout)
+	ctx, cancel := context.WithTimeout(metadata.WithWritePriority(e.ctx, int8(swaps[0].Priority)), partlog.ProgressTimeout)
 	defer cancel()
 	startTime, writes := time.Now(), make([]metadata.Swap[partlog.State], len(swaps))
 	var replacements []*metadata.Swap[partlog.State]

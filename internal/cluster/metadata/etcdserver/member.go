@@ -65,6 +65,7 @@ type runningMember struct {
 	untilStop   context.Context
 	peerHandler http.Handler
 	heartbeats  *heartbeats
+	leases      *leaseForwarder
 }
 
 // GetLocalStore returns nil unless etcd runs and has had a quorum, before which its data may be empty or far behind.
@@ -143,7 +144,8 @@ func (m *Member) Run(ctx context.Context, onJoined func()) error {
 
 // startServer starts etcd behind the listener of servePeers.
 func (m *Member) startServer(config Config) (*embed.Etcd, error) {
-	config.RaftListen, config.Interceptors = "", append(slices.Clip(config.Interceptors), grpc.ChainUnaryInterceptor(m.failOnLeaderChange))
+	config.RaftListen, config.Interceptors = "", append(slices.Clip(config.Interceptors), grpc.ChainUnaryInterceptor(m.failOnLeaderChange), grpc.ChainStreamInterceptor(m.interceptRenewals))
+	config.hasRegions = m.client.PrefersNearestMember
 	config.onServe = func(server *grpc.Server) {
 		m.witnesses.register(server)
 		m.clientServer.Store(server)
@@ -159,6 +161,10 @@ func (m *Member) superviseServer(ctx context.Context, server *embed.Etcd, onJoin
 	running := &runningMember{EtcdServer: server.Server, untilStop: ctx, peerHandler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server)}
 	running.heartbeats = newHeartbeats(m.client.PrefersNearestMember)
 	go running.heartbeats.receiveAll(ctx, server.Server, m.dialPeer)
+	dialPeer := func(ctx context.Context, address string) (net.Conn, error) {
+		return m.dialPeer(ctx, new(net.Dialer).DialContext, address)
+	}
+	running.leases = startLeaseForwarder(running, dialPeer)
 	m.running.Store(running)
 	defer func() {
 		cancel()
@@ -176,9 +182,6 @@ func (m *Member) superviseServer(ctx context.Context, server *embed.Etcd, onJoin
 	// A removed member's data no longer shows whether it was a learner.
 	var hasVoted atomic.Bool
 	hasVoted.Store(running.isVoter() || running.IsIDRemoved(uint64(running.MemberID())))
-	dialPeer := func(ctx context.Context, address string) (net.Conn, error) {
-		return m.dialPeer(ctx, new(net.Dialer).DialContext, address)
-	}
 	go leaderMonitor{server.Server, dialPeer, running.heartbeats}.run(ctx)
 	go m.isolateMembers(ctx, running)
 	failure := make(chan error, 1)

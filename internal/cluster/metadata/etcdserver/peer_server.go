@@ -25,6 +25,7 @@ func (m *Member) servePeers() (io.Closer, error) {
 	mux, streams := http.NewServeMux(), new(raftStreams)
 	mux.HandleFunc(statusPath, m.serveStatus)
 	mux.HandleFunc(heartbeatPath, m.serveHeartbeats)
+	mux.HandleFunc(leasePath, m.serveRenewals)
 	mux.HandleFunc(copyPath, m.serveCopy)
 	mux.HandleFunc(tailPath, m.serveTail)
 	mux.HandleFunc(confirmationPath, m.serveConfirmation)

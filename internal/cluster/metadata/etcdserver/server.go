@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/admission"
 	"vaselka/internal/cluster/metadata/sharedread"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
@@ -50,6 +51,8 @@ type Config struct {
 	// OnLeaderCheck is called by Member.Run about once a second.
 	OnLeaderCheck func(hasLeader bool)
 
+	// hasRegions reports that the members may be in several regions.
+	hasRegions bool
 	// onServe is called with the server of the clients' requests.
 	onServe func(*grpc.Server)
 	// removesOtherMembers makes the member a cluster of its own, with the same ID and data.
@@ -103,6 +106,8 @@ func Start(config Config) (*embed.Etcd, error) {
 	etcdConfig.GRPCAdditionalServerOptions = slices.Concat([]grpc.ServerOption{
 		grpc.Creds(config.Credentials.NewGRPCCredentials()), // It replaces those of ClientTLSInfo.
 		grpc.StaticConnWindowSize(metadata.FlowControlWindowSize), grpc.StaticStreamWindowSize(metadata.FlowControlWindowSize),
+		// It is first, because a queued write is authorized as of its execution, and outlasts a change of the leader.
+		grpc.ChainUnaryInterceptor(admission.NewQueue(config.hasRegions).InterceptRequest),
 	}, config.Interceptors, sharedread.NewInterceptors(func() *etcdserver.EtcdServer {
 		<-started
 		return server.Server
