@@ -23,7 +23,7 @@ type permissions struct {
 	acceptsHandovers, balancesLoad bool
 	// copiesRecords is that of records for which no viewer waits.
 	copiesRecords bool
-	// replacesStores is that of failed members without which a channel can commit.
+	// replacesStores is that of failed members without which a channel can commit. They are dropped in any state.
 	replacesStores bool
 	// acceptsStores is that of third copies of further channels. The channels that it stores already stay in any state.
 	acceptsStores    bool

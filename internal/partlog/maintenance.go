@@ -23,8 +23,7 @@ func (w *Writer) assessMember(member Member) Health {
 // maintainWriters makes the urgent changes that the budget allows, and at most one other.
 func (n *Node) maintainWriters() {
 	now := n.readClock()
-	isMaintenanceDue := n.probedAt == n.tickedAt && n.areStatesFresh() && !n.isolation.hasLasted(0, now) &&
-		n.getPermissions().replacesStores && !n.shedding.hasUrgentTakeovers
+	isMaintenanceDue := n.probedAt == n.tickedAt && n.areStatesFresh() && !n.isolation.hasLasted(0, now) && !n.shedding.hasUrgentTakeovers
 	start, channelCount := n.maintenanceIndex, len(n.activeChannels)
 	for offset := range channelCount {
 		index := (start + 1 + offset) % channelCount
@@ -96,6 +95,9 @@ func (w *Writer) selectPriority() (level priority, isDue bool) {
 // changeMembers hands the channel over or changes its stores if either is an improvement, and reports whether one is.
 func (w *Writer) changeMembers(level priority) bool {
 	c := w.channel
+	if level != priorityUrgent && !w.node.getPermissions().replacesStores {
+		return w.dropFailedFollower()
+	}
 	if !c.state.IsClosing {
 		successor := w.findSuccessor()
 		if level == priorityOptional {
@@ -127,6 +129,18 @@ func (w *Writer) changeMembers(level priority) bool {
 	c.takeover.reason = w.findChangeReason(level, false)
 	c.advance()
 	return true
+}
+
+// dropFailedFollower needs no new generation and no copy, so even a node without spare CPU time does it. Until then, the loss of the
+// writer would end the timeline. A member that has not refused a connection may only lack CPU time too.
+func (w *Writer) dropFailedFollower() (isDropped bool) {
+	var members []Member
+	for _, f := range w.followers {
+		if !f.isLost && !w.node.isDisconnected(f.Name) && w.measureSilence(f) < failureTimeout+ProgressTimeout {
+			members = append(members, f.Member)
+		}
+	}
+	return len(members) == copyCount && len(w.followers) > copyCount && members[0] == w.followers[0].Member && w.dropFollower(members)
 }
 
 // dropFollower continues the generation with only members, if each of them has every committed record. Commits then

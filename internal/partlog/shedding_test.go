@@ -285,3 +285,20 @@ func TestQueuesThatShrinkByThemselvesSuspendNoChannel(t *testing.T) {
 		require.Zero(t, n.CountSuspendedChannels(), "at a delay of %v", delay)
 	}
 }
+
+func TestWriterWithoutSpareCPUTimeDropsAFailedStore(t *testing.T) {
+	for _, delay := range []time.Duration{2 * busyDelay, 2 * SaturatedDelay} {
+		c := startLargeCluster(t, 6, 4)
+		c.runWithQueueDelay(ProgressTimeout, delay)
+		failed := c.node(0)
+		failed.isDown = true
+		c.runWithQueueDelay(HoldDownPeriod, delay)
+		for _, n := range c.nodes {
+			for _, written := range n.activeChannels {
+				if n != failed && written.writer != nil {
+					require.NotContains(t, written.state.ListStoreNames(), failed.self.Name, "at a delay of %v", delay)
+				}
+			}
+		}
+	}
+}
