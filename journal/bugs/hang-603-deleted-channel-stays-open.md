@@ -9,6 +9,8 @@ cannot have. A review during the collection also named no due time, so the next 
 
 **Fix.** For a deleted channel the delay is `gapDelay`, 20 s, in which the other archiver uploads what it has. A review during the collection is repeated when the origins' last offer expires.
 
+**Result.** With separate processes, and the writer killed 1.5 and 2.7 s after the deletion, the recording ended 24 s after the archivers' return in both runs, against 69 and 79 s.
+
 **Rejected.** Closing it at once would show an end that the other archiver's chunks then undo. An end record from the deletion would claim a completeness that nobody can prove.
 
 **Test.** `TestRecordingOfADeletedChannelEndsSoonAfterTheArchiversHaveCollectedIt` expects the end within 30 s of the return, at each phase of the reviews.

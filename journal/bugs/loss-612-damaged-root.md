@@ -28,6 +28,7 @@ A deletion removes the copy first. Writing the copy before each change was rejec
 **Shows without a copy.** That left those which had ended within the last minute or before the upgrade, or had expired. Every change of an ended root now stores the copy after its swap, and the review
 remains for a writer that fails in between. An expired root's copy has its own prefix, because nothing may stay among the media. Once all registered archivers do that, one of them copies the earlier
 roots, one at a time, and keeps its progress in the store. It only creates copies, so it cannot replace a later one. Scheduling a review of each recording instead would delay the deletions behind them.
+With separate processes that were upgraded from `e70ce452`, a flipped bit left all three kinds of show unchanged in the history, in one run. Before the change, it hid all three.
 
 **Replay usage.** A changed digit gave a wrong bill. Each hour now has a checksum as a member, which the previous release ignores. A damaged hour keeps the usage `incomplete`, and the others keep counting.
 

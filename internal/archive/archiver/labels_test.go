@@ -8,6 +8,7 @@ import (
 
 	"vaselka/internal/archive"
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/media"
 )
 
 func TestRecordingHasTheLabelsOfItsStartWhoeverUploadsFirst(t *testing.T) {
@@ -69,4 +70,13 @@ func TestArchiveKeepsTheLastLabelsOfARecordedChannel(t *testing.T) {
 			require.Equal(t, labels, stored)
 		}
 	})
+}
+
+func TestKnownIssueUnwrittenBroadcastLosesItsLabelsAfterChangesInThreeLaterOnes(t *testing.T) {
+	channel := metadata.Channel{Settings: metadata.ChannelSettings{Labels: metadata.Labels{"seller": "first"}}}
+	for id := media.TimelineID(1); id <= 4; id++ {
+		channel.ReplaceLabels(metadata.Labels{"seller": "later" + id.String()}, id, 100*uint64(id))
+	}
+	require.NotEqual(t, "first", channel.BroadcastLabels.FindLabels(1, 100)["seller"], "if the first labels remain, make this test assert that")
+	t.Skip("expected failure of STATE-603: a channel keeps the replaced labels of three broadcasts")
 }

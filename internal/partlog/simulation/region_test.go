@@ -277,3 +277,18 @@ func TestWriterKeepsItsChannelThroughALateConfirmation(t *testing.T) {
 		w.runUntilTrue(8*time.Second, "the handover by a writer without etcd", func() bool { return c.state.WriterName() != before.WriterName() })
 	})
 }
+
+func TestKnownIssueListedPartsOfALostRegionAreNotServed(t *testing.T) {
+	forEachRegionalWorld(t, 1, func(w *world) {
+		c := w.channels[0]
+		listed := c.selectListedRecords()
+		c.encoderHosts = w.listRegionHosts(1)
+		w.failRegion(regionFaults[0], 0, time.Minute)
+		w.runUntil(w.now + 8*time.Second)
+		w.require(c.state.Region == formatRegion(1), "the channel is in %s", c.state.Region)
+		w.require(!c.areServed(listed[len(listed)-5:]), "if the new writer serves these records, make this test assert that")
+	})
+	if !t.Failed() {
+		t.Skip("expected failure of LOSS-611: only the lost region stores the parts that it has listed")
+	}
+}
