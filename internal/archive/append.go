@@ -220,7 +220,7 @@ func (r *Recording) replaceSegment(ctx context.Context, segment Segment) (replac
 	if segment.IsMissing {
 		r.MissingSegmentCount++
 	}
-	segment.Number, segment.FollowsOmission = replaced.Number, replaced.FollowsOmission
+	segment.Number, segment.FollowsOmission, segment.IsReplaceable = replaced.Number, replaced.FollowsOmission, true
 	return replaced, r.modifySegments(ctx, segment.Number, segment.Number+1, func(stored *Segment) { *stored = segment })
 }
 

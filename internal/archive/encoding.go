@@ -146,6 +146,7 @@ func (s *Segment) visitFields(f *codec.Fields, formats []*Format) {
 	codec.Uint(f, 12, &s.recordCount)
 	f.Bool(13, &s.FollowsOmission)
 	codec.List(f, 14, &s.Captions, (*media.Caption).VisitFields)
+	f.Bool(20, &s.IsReplaceable)
 	switch {
 	case !f.IsDecoding():
 	case formatIndex >= len(formats):

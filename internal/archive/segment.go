@@ -48,6 +48,8 @@ type Segment struct {
 	Captions []media.Caption
 	// FollowsOmission reports that records before this segment are missing, and that no number is free to mark them.
 	FollowsOmission bool
+	// IsReplaceable reports that the segment was cut short, so that a longer one can replace it, or that it has replaced another.
+	IsReplaceable bool
 
 	// firstIndex and recordCount give the range of media.Header.Index. recordCount is 0 if not even the headers were delivered.
 	firstIndex, recordCount uint64

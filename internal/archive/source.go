@@ -66,7 +66,7 @@ func (s SourceSegment) buildSegment() *Segment {
 		Format: &Format{InitID: first.InitID, Ladder: first.Ladder, InitSections: first.InitSections}, Captions: media.ListDisplayedCaptions(s.Records...),
 	}
 	for _, record := range s.Records {
-		segment.Duration += record.Duration
+		segment.Duration, segment.IsReplaceable = segment.Duration+record.Duration, !record.EndsSegment
 	}
 	return segment
 }

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"vaselka/internal/archive"
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 	"vaselka/internal/media/aac"
 	"vaselka/internal/media/fmp4"
+	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -38,22 +40,55 @@ func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, r
 	if err != nil {
 		return nil, err
 	}
+	switch request.kind {
+	case kindCurrentSegment, kindCurrentCaptions:
+		return redirectToSegment(recording, segment, request)
+	case kindGroup:
+		return s.loadGroup(ctx, recording, request)
+	}
 	if request.segmentName != getSegmentName(segment) && request.kind != kindInit {
 		return nil, errNotRecorded
 	}
 	if request.kind == kindCaptions {
 		return s.loadCaptions(ctx, recording, segment)
 	}
-	selected := source{request.rung, segment.FindInitSection(request.rung), segment.FindExtent(request.rung)}
-	whole, err := s.loadSource(ctx, recording.ID, segment, selected, request.kind, request.silence)
+	whole, err := s.loadSource(ctx, recording.ID, segment, findSource(segment, request.rung), request.kind, request.silence)
 	if err != nil {
 		return nil, err
 	}
-	response := whole.SelectRange(request.Range)
-	if (request.kind == kindSegment || request.kind == kindInBandSegment) && !request.IsHead && response.Status() < http.StatusBadRequest {
-		s.usage.addSegment(recording.ID.ChannelID, segment, response.BodySize(), whole.BodySize(), time.Now())
+	return s.selectMediaRange(whole, segment, request), nil
+}
+
+// selectMediaRange returns the requested range of whole, and counts its share of segment's duration as replayed.
+func (s *Service) selectMediaRange(whole *httpserver.Response, segment *archive.Segment, request *request) *httpserver.Response {
+	response, isCounted := whole.SelectRange(request.Range), request.kind == kindSegment || request.kind == kindInBandSegment || request.kind == kindGroup
+	if isCounted && !request.IsHead && response.Status() < http.StatusBadRequest {
+		s.usage.addSegment(request.id.ChannelID, segment, response.BodySize(), whole.BodySize(), time.Now())
 	}
-	return response, nil
+	return response
+}
+
+// mayChangeName reports whether a playlist that grows has listed, or may yet list, other media under the segment's number.
+func mayChangeName(segment *archive.Segment) bool {
+	return segment.IsMissing || segment.IsSpare() || segment.IsReplaceable
+}
+
+// redirectToSegment answers the name under which a playlist that grows lists such a segment. hls.js rejects a playlist that changes
+// a URI, and caches never revalidate the bytes under one.
+func redirectToSegment(recording *archive.Recording, segment *archive.Segment, request *request) (*httpserver.Response, error) {
+	kind, rungName := kindCaptions, hls.CaptionsName
+	if request.kind == kindCurrentSegment {
+		rung, err := findRung(recording, request.rung)
+		if err != nil {
+			return nil, err
+		}
+		selected := selectSource(segment, rung)
+		if kind, rungName = kindSegment, selected.rung; selected.extent.Size == 0 {
+			kind = kindGap
+		}
+	}
+	location := httpserver.Field{Name: "Location", Value: string(appendMediaName([]byte("../"), kind, rungName, request.silence, getSegmentName(segment)))}
+	return httpserver.NewResponse(http.StatusFound, []httpserver.Field{location, frontend.NoStoreField, frontend.AllowOriginField}), nil
 }
 
 func (s *Service) loadSource(

@@ -25,18 +25,21 @@ type resourceKind uint8
 
 // The resources below /replay/{channel}/{broadcast_id}/, with their names. A file name of media can start with silence-{config}-.
 const (
-	kindMultivariant  resourceKind = iota // index.m3u8
-	kindClip                              // clip.mp4
-	kindThumbnail                         // thumbnail.jpg
-	kindOverview                          // recording.json
-	kindWindow                            // segments.json
-	kindPlaylist                          // {rung}.m3u8
-	kindSegment                           // {rung}/{segment}.m4s
-	kindInit                              // {rung}/init-{segment}.mp4
-	kindGap                               // {rung}/gap-{segment}.m4s
-	kindInBandSegment                     // {rung}/in-band-{segment}.m4s
-	kindInBandGap                         // {rung}/in-band-gap-{segment}.m4s
-	kindCaptions                          // captions/{segment}.vtt
+	kindMultivariant    resourceKind = iota // index.m3u8
+	kindClip                                // clip.mp4
+	kindThumbnail                           // thumbnail.jpg
+	kindOverview                            // recording.json
+	kindWindow                              // segments.json
+	kindPlaylist                            // {rung}.m3u8
+	kindSegment                             // {rung}/{segment}.m4s
+	kindInit                                // {rung}/init-{segment}.mp4
+	kindGap                                 // {rung}/gap-{segment}.m4s
+	kindInBandSegment                       // {rung}/in-band-{segment}.m4s
+	kindInBandGap                           // {rung}/in-band-gap-{segment}.m4s
+	kindCaptions                            // captions/{segment}.vtt
+	kindGroup                               // {rung}/group-{segment}.m4s, with the first number and the whole duration
+	kindCurrentSegment                      // {rung}/current-{number}.m4s
+	kindCurrentCaptions                     // captions/current-{number}.vtt
 )
 
 var fixedNames = map[string]resourceKind{
@@ -47,6 +50,7 @@ var fixedNames = map[string]resourceKind{
 var mediaNames = [...]struct{ prefix, suffix string }{
 	kindSegment: {"", ".m4s"}, kindInit: {"init-", ".mp4"}, kindGap: {"gap-", ".m4s"},
 	kindInBandSegment: {"in-band-", ".m4s"}, kindInBandGap: {"in-band-gap-", ".m4s"}, kindCaptions: {"", hls.CaptionsSuffix},
+	kindGroup: {"group-", ".m4s"}, kindCurrentSegment: {"current-", ".m4s"}, kindCurrentCaptions: {"current-", hls.CaptionsSuffix},
 }
 
 var errUnknownPath = newRefusal(http.StatusNotFound, "unknown path: expected /replay/{channel}/{broadcast_id}/ and index.m3u8, clip.mp4 or thumbnail.jpg")
@@ -156,7 +160,8 @@ func (r *request) parseName() (isValid bool) {
 			r.duration, _ = strconv.ParseInt(durationText, 10, 64)
 		}
 		if string(appendMediaName(nil, r.kind, rung, r.silence, r.segmentName)) == r.name {
-			return rung != "" && (r.kind == kindCaptions) == (rung == hls.CaptionsName)
+			isCurrent := r.kind == kindCurrentSegment || r.kind == kindCurrentCaptions
+			return rung != "" && (r.kind == kindCaptions || r.kind == kindCurrentCaptions) == (rung == hls.CaptionsName) && (!isCurrent || !hasDuration)
 		}
 	}
 	return false

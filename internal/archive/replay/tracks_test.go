@@ -3,8 +3,10 @@ package replay
 import (
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -86,25 +88,76 @@ func TestPlaylistGrowsWhileTheHostIsAway(t *testing.T) {
 	assert.True(t, strings.HasSuffix(f.fetchBody(laterName), "72p/1.m4s\n#EXT-X-ENDLIST\n"))
 }
 
-func TestKnownIssueFilledGapRenamesAListedSegment(t *testing.T) {
+func TestFilledGapAndLengthenedSegmentKeepTheirURIs(t *testing.T) {
 	log := newTestLog(t)
-	log.appendSegments(3, true)
+	log.startCaption("Linen", time.Second)
+	log.appendSegments(4, true)
 	all := archivetest.SplitIntoSegments(log.records)
-	before := listMediaNames(startFixtureWithBatches(t, all[:1], all[2:]).fetchBody("72p.m3u8"))
-	after := listMediaNames(startFixtureWithBatches(t, all[:1], all[2:], all[1:2]).fetchBody("72p.m3u8"))
-	require.Equal(t, [2]string{"72p/gap-1.m4s", "72p/1.m4s"}, [2]string{before[2], after[2]}, "if the name stays, make this test assert that")
-	t.Skip("expected failure of MEDIA-604: a filled gap has another URI under the same media sequence number")
+	shortened := slices.Clone(all[:2])
+	shortened[1].Records = shortened[1].Records[:1]
+	before, after := startFixtureWithBatches(t, shortened, all[3:]), startFixtureWithBatches(t, shortened, all[3:], all[1:3])
+	names := listMediaNames(before.fetchBody("72p.m3u8?play_gaps=1"))
+	require.Equal(t, []string{"72p/init-0.mp4", "72p/0.m4s", "72p/current-1.m4s", "72p/current-2.m4s", "72p/3.m4s"}, names)
+	require.Equal(t, names, listMediaNames(after.fetchBody("72p.m3u8?play_gaps=1")))
+	require.NotContains(t, after.fetchBody("72p.m3u8?play_gaps=1"), "#EXT-X-GAP")
+	require.Equal(t, before.fetchBody("72p/1-45000.m4s"), before.fetchBody(names[2]))
+	require.Equal(t, before.fetchBody(listMediaNames(before.fetchBody("72p.m3u8"))[3]), before.fetchBody(names[3]))
+	require.Equal(t, after.fetchBody("72p/1.m4s"), after.fetchBody(names[2]))
+	require.Equal(t, after.fetchBody("72p/2.m4s"), after.fetchBody(names[3]))
+	for _, f := range []*fixture{before, after} {
+		require.Contains(t, f.fetchBody("captions.m3u8?play_gaps=1"), "captions/current-1.vtt")
+		require.Contains(t, f.fetchBody("captions/current-1.vtt"), "Linen")
+	}
+	for _, name := range []string{"72p/current-1-45000.m4s", "72p/current-1.vtt", "captions/current-1.m4s", "999p/current-1.m4s"} {
+		require.Equal(t, http.StatusNotFound, after.fetchRange(name, "").status, name)
+	}
 }
 
-func TestKnownIssueReplaySegmentStartsWithoutAKeyframe(t *testing.T) {
+// listDependentNames returns the URIs of the playlist's segments that start without a keyframe.
+func (f *fixture) listDependentNames(playlistName string) (dependent []string) {
+	names := listMediaNames(f.fetchBody(playlistName))
+	for _, name := range names[1:] {
+		fragments, err := fmp4.ReadFragments([]byte(f.fetchBody(names[0])), []byte(f.fetchBody(name)))
+		require.NoError(f, err)
+		if !fragments[0].Video[0].IsKeyframe {
+			dependent = append(dependent, name)
+		}
+	}
+	return dependent
+}
+
+func TestFinalPlaylistListsAGroupOfPicturesAsOneSegment(t *testing.T) {
+	log := newTestLog(t)
+	for _, segmentCount := range []int{8, 1, 14} {
+		log.appendSegments(1, true)
+		log.appendSegments(segmentCount-1, false)
+	}
+	var broadcast []byte
+	for _, record := range log.records {
+		broadcast = append(broadcast, record.PartPayload(0)...)
+	}
+	log.appendEnd()
+	f := startFixture(t, "", log)
+	playlist := f.fetchBody("72p.m3u8")
+	names := listMediaNames(playlist)
+	require.Equal(t, []string{"72p/init-0.mp4", "72p/group-0-720000.m4s", "72p/8.m4s", "72p/group-9-1080000.m4s", "72p/group-21-180000.m4s"}, names)
+	require.Contains(t, playlist, "#EXT-X-TARGETDURATION:12\n")
+	require.Contains(t, playlist, "#EXTINF:8,\n")
+	require.Equal(t, names[4:], f.listDependentNames("72p.m3u8"), "only the rest of a group of over 12 s")
+	var listed []byte
+	for _, name := range names[1:] {
+		listed = append(listed, f.fetchBody(name)...)
+	}
+	require.Equal(t, broadcast, listed)
+	for _, name := range []string{"72p/group-0.m4s", "72p/group-0-810000.m4s", "72p/group-0-100000.m4s", "72p/group-9-1170000.m4s", "72p/group-0--5.m4s", "999p/group-0-180000.m4s"} {
+		require.Equal(t, http.StatusNotFound, f.fetchRange(name, "").status, name)
+	}
+}
+
+func TestKnownIssueGrowingReplaySegmentStartsWithoutAKeyframe(t *testing.T) {
 	log := newTestLog(t)
 	log.appendSegments(1, true)
 	log.appendSegments(7, false)
-	log.appendEnd()
-	f := startFixture(t, "", log)
-	names := listMediaNames(f.fetchBody("72p.m3u8"))
-	fragments, err := fmp4.ReadFragments([]byte(f.fetchBody(names[0])), []byte(f.fetchBody(names[len(names)-1])))
-	require.NoError(t, err)
-	require.False(t, fragments[0].Video[0].IsKeyframe, "if every listed segment starts with a keyframe, make this test assert that")
-	t.Skip("expected failure of MEDIA-604: hls.js and Shaka show no new picture from a seek into this segment until the next keyframe")
+	require.Len(t, startFixture(t, "", log).listDependentNames("72p.m3u8"), 7, "if every listed segment starts with a keyframe, make this test assert that")
+	t.Skip("expected failure of MEDIA-604: hls.js and Shaka show no new picture from a seek into these segments until the next keyframe")
 }

@@ -1,0 +1,68 @@
+//go:build e2e
+
+package replay
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/e2e/harness"
+	"vaselka/internal/media"
+)
+
+func TestHLSJSFollowsAReplayWhoseGapIsFilled(t *testing.T) {
+	t.Parallel()
+	s := startShow(t)
+	s.addCounter(20, "", 72)
+	findRecord := func(second uint64) int {
+		return slices.IndexFunc(s.records, func(record *media.Record) bool { return record.Sequence == s.records[0].Sequence+second })
+	}
+	// Second 12 is cut short, and second 13 is missing.
+	head, filling, middle, tail := s.records[:findRecord(12)+2], s.records[findRecord(12):findRecord(14)], s.records[findRecord(14):findRecord(18)], s.records[findRecord(18):]
+	writeRecords := func(records []*media.Record) {
+		s.records = records
+		s.writeRecords()
+	}
+	writeRecords(head)
+	writeRecords(middle)
+	harness.WaitForAnswer(t, s.formatURL("index.m3u8"), http.StatusOK, "")
+	player := stockPlayers[0]
+	player.start += `; globalThis.player = player; globalThis.errors = []; player.on(Hls.Events.ERROR, (_, { details }) => errors.push(details))`
+	page := player.openPage(t, s.formatURL(""))
+	harness.WaitForScript(t, page, "video.buffered.length > 0 && video.buffered.end(video.buffered.length - 1) > 17") // A gap makes it load another variant's playlist.
+	writeRecords(filling)
+	writeRecords(tail)
+	harness.WaitForScript(t, page, `errors.includes("levelParsingError") || player.latestLevelDetails.endSN === 19`) // It compares only playlists that grow.
+	s.writeEnd()
+	harness.WaitForScript(t, page, `errors.includes("levelParsingError") || video.ended`)
+	require.NotContains(t, harness.EvaluateScript[[]string](t, page, "errors"), "levelParsingError")
+
+	playlistURL := harness.EvaluateScript[string](t, page, "player.latestLevelDetails.url")
+	_, playlist := harness.FetchURL(t, playlistURL)
+	require.NotContains(t, playlist, "#EXT-X-GAP")
+	require.Len(t, decodeIndexes(t, "-i "+strings.TrimSpace(playlistURL), nil), 20*frameRate)
+}
+
+func TestStockPlayersSeekWithinALongGroupOfPictures(t *testing.T) {
+	t.Parallel()
+	s := startShow(t)
+	s.addCounter(24, fmt.Sprint("-sc_threshold 0 -g ", 8*frameRate), 72)
+	s.writeEnd()
+	harness.WaitForAnswer(t, s.formatURL("index.m3u8"), http.StatusOK, "")
+	for _, player := range []stockPlayer{
+		{"hls.js", stockPlayers[0].scriptPath, strings.Replace(stockPlayers[0].start, "new Hls()", "new Hls({ maxBufferLength: 1, maxMaxBufferLength: 1 })", 1)},
+		{"Shaka", stockPlayers[1].scriptPath, strings.Replace(stockPlayers[1].start, "await", `player.configure("streaming.bufferingGoal", 1); await`, 1)},
+	} {
+		t.Run(player.name, func(t *testing.T) {
+			page := player.openPage(t, s.formatURL(""))
+			harness.WaitForScript(t, page, "shown.length > 0")
+			runScript(t, page, "video.pause(), video.currentTime = 20.51")
+			harness.WaitForScript(t, page, fmt.Sprintf("!video.seeking && Math.abs(readIndex() - %v) < 3", 20.5*frameRate))
+		})
+	}
+}
