@@ -56,12 +56,17 @@ func retainRevisions(known, listed []Cue) []Cue {
 }
 
 // extendOldestRevisions returns listed with the oldest revision of each cue starting where the cue does, if cueDate precedes
-// it. A playlist has only the newest revisions of a cue that changes often. It does not modify listed.
+// it. A playlist has only the newest revisions of a cue that changes often, so the earlier values of the attributes that change are unknown,
+// and are omitted. It does not modify listed.
 func extendOldestRevisions(listed []Cue, cueDate time.Time) []Cue {
 	for index, cue := range listed {
 		if cue.Revision > 1 && cueDate.Before(cue.StartDate) && !slices.ContainsFunc(listed[:index], func(earlier Cue) bool { return earlier.ID == cue.ID }) {
 			listed = slices.Clone(listed)
 			listed[index].StartDate, listed[index].Duration = cue.FirstStartDate(), cue.PlannedEndDate().Sub(cue.FirstStartDate())
+			listed[index].Attributes = slices.DeleteFunc(slices.Clone(cue.Attributes), func(attribute media.CueAttribute) bool {
+				isChangedBy := func(later Cue) bool { return later.ID == cue.ID && !slices.Contains(later.Attributes, attribute) }
+				return attribute.Name != media.CueDurationName && slices.ContainsFunc(listed[index+1:], isChangedBy)
+			})
 		}
 	}
 	return listed

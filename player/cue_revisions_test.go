@@ -51,3 +51,29 @@ func TestDroppedRevisionsStayUntilTheDeadline(t *testing.T) {
 	require.Equal(t, listRevisions(43), retainRevisions(known, listRevisions(43)), "playlists were missed")
 	require.Empty(t, retainRevisions(known, nil))
 }
+
+func TestPriceIsOmittedUntilItsFrame(t *testing.T) {
+	startDate := time.Unix(1000, 0)
+	oldestDate, newestDate := startDate.Add(5*time.Second), startDate.Add(6*time.Second)
+	duration, title := media.CueAttribute{Name: media.CueDurationName, Value: "60"}, media.CueAttribute{Name: "TITLE", Value: "Shirt"}
+	listed := []Cue{
+		{ID: "lot", Revision: 100, StartDate: oldestDate, Duration: 55 * time.Second, EndDate: newestDate, EndReason: media.CueUpdated,
+			Attributes: []media.CueAttribute{duration, {Name: "PRICE", Value: "100"}, title}},
+		{ID: "deal", Revision: 1, StartDate: startDate, Duration: media.DefaultCueDuration},
+		{ID: "lot", Revision: 101, StartDate: newestDate, Duration: 64 * time.Second,
+			Attributes: []media.CueAttribute{{Name: media.CueDurationName, Value: "70"}, {Name: "PRICE", Value: "101"}, title}},
+	}
+	require.Equal(t, []media.CueAttribute{duration, title}, extendOldestRevisions(listed, oldestDate.Add(-time.Millisecond))[0].Attributes)
+	require.Len(t, extendOldestRevisions(listed, oldestDate)[0].Attributes, 3)
+}
+
+func TestKnownIssueValueThatNoListedRevisionChangesIsEarly(t *testing.T) {
+	startDate, price := time.Unix(1000, 0), []media.CueAttribute{{Name: "PRICE", Value: "100"}}
+	oldestDate, newestDate := startDate.Add(5*time.Second), startDate.Add(6*time.Second)
+	listed := []Cue{
+		{ID: "lot", Revision: 100, StartDate: oldestDate, Duration: 15 * time.Second, EndDate: newestDate, EndReason: media.CueUpdated, Attributes: price},
+		{ID: "lot", Revision: 101, StartDate: newestDate, Duration: 14 * time.Second, Attributes: append([]media.CueAttribute{{Name: "NOTE", Value: "Last call"}}, price...)},
+	}
+	require.Equal(t, price, extendOldestRevisions(listed, oldestDate.Add(-time.Second))[0].Attributes, "if the price is omitted, make this test assert that")
+	t.Skip("expected failure of STATE-606: the price of revision 100 is shown before its frame")
+}

@@ -10,6 +10,10 @@
 
 **Rejected.** Listing 3 s of every cue would add about 12 kB to each playlist of that auction, by calculation, and would still fail with long titles.
 
-**What remains.** A viewer who has just joined, or has missed playlists, lacks the dropped revisions until the picture reaches the oldest listed one.
+**Second fix.** A viewer who has just joined, or has missed playlists, lacks the dropped revisions, and saw the oldest listed price early. Until its frame, that revision now lacks the attributes that a later listed one changes
+(`TestPriceIsOmittedUntilItsFrame`). The lot keeps its title and countdown, and has no price for that time.
+
+**What remains** (`TestKnownIssueValueThatNoListedRevisionChangesIsEarly`). A playlist does not say what its oldest revision has changed, so a value that stays the same in all later ones is still early.
+Hiding the whole lot would be exact, but would cost deal reach on each link that misses a playlist.
 
 **Tests.** `TestDroppedRevisionsStayUntilTheDeadline`, and its counterpart in `web/test/cues.test.ts`.

@@ -35,15 +35,18 @@ export function selectCues(listed: ListedCue[], frameDate: number, liveDate: num
   offerDates.forEach((offerDate, id) => Math.abs(date - offerDate) > soldOutDisplayMs && offerDates.delete(id));
   const sorted = [...listed].sort((a, b) => a.firstStartDate - b.firstStartDate);
   return sorted.flatMap(({ id, attributes: listedAttributes, firstStartDate, startDate, plannedEndDate, endDate, endReason }, index) => {
-    // A playlist has only the newest revisions of a cue that changes often. The oldest of those stands for the earlier ones.
-    if (sorted.findIndex((cue) => cue.id === id && cue.firstStartDate === firstStartDate) === index) startDate = firstStartDate;
+    // A playlist has only the newest revisions of a cue that changes often. The oldest of those stands for the earlier ones, without the attributes that change.
+    const revisions = sorted.filter((cue) => cue.id === id && cue.firstStartDate === firstStartDate);
+    const isEarly = date < startDate;
+    const isKnown = ([name, value]: string[]) => !isEarly || name === "duration" || revisions.every((cue) => cue.attributes[name] === value);
+    if (revisions[0] === sorted[index]) startDate = firstStartDate;
     const isRunning = endReason ? date < endDate : countdownDate < plannedEndDate;
     const isSoldOut = !isRunning && endReason === "sold-out" && (date < endDate + soldOutDisplayMs || offerDates.has(id));
     if (date < startDate || !(isRunning || isSoldOut)) return [];
     if (isRunning) offerDates.set(id, date);
     const remainingSeconds = Math.max(0, plannedEndDate - Math.max(countdownDate, firstStartDate)) / 1000;
     // The name of a playlist's attribute cannot have an underscore.
-    const attributes = Object.fromEntries(Object.entries(listedAttributes).map(([name, value]) => [name.replaceAll("-", "_"), value]));
+    const attributes = Object.fromEntries(Object.entries(listedAttributes).filter(isKnown).map(([name, value]) => [name.replaceAll("-", "_"), value]));
     return { id, attributes, isSoldOut, remainingSeconds, durationSeconds: (plannedEndDate - firstStartDate) / 1000 };
   });
 }

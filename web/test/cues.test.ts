@@ -27,7 +27,9 @@ test("an update replaces its revision on one frame", () => {
 test("the oldest listed revision of an auction stands for those that the playlist has dropped", () => {
   const listed = [{ ...deal, startDate: 30000, endDate: 30200, endReason: "updated" }, { ...deal, startDate: 30200, attributes: { price: "31" } }];
   const listPrices = (frameDate: number) => selectCues(listed, frameDate, frameDate + 2000).map((cue) => cue.attributes.price);
-  assert.deepEqual([9999, 29000, 30200].map(listPrices), [[], ["29"], ["31"]]);
+  assert.deepEqual([9999, 29000, 30000, 30200].map(listPrices), [[], [undefined], ["29"], ["31"]]);
+  const titled = listed.map((cue) => ({ ...cue, attributes: { ...cue.attributes, title: "Shirt" } }));
+  assert.deepEqual(selectCues(titled, 29000, 31000)[0].attributes, { title: "Shirt" });
 });
 
 test("a price keeps its frame after the playlist has dropped its revision", () => {
