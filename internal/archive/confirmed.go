@@ -24,9 +24,9 @@ func (r *Recording) AddConfirmedChanges(ctx context.Context, changes []media.Con
 				return err
 			}
 		}
-		// The highest position of a running revision is of no use without a change of its state.
+		// The highest position of a running revision is of no use without a change of its state, unless that has restored it.
 		isEqual := func(a, b storedCue) bool {
-			return a.firstPosition == b.firstPosition && a.EndReason == b.EndReason && (a.EndReason == "" || a.statePosition == b.statePosition)
+			return a.firstPosition == b.firstPosition && a.EndReason == b.EndReason && (a.EndReason == "" && !next.isUndone(a.firstPosition) || a.statePosition == b.statePosition)
 		}
 		if len(next.undoneRanges) == rangeCount && len(next.recoveredCaptions) == captionCount && slices.EqualFunc(previousCues, set.cues, isEqual) {
 			return errUnchanged

@@ -243,3 +243,35 @@ func TestResumedCaptionIsRecordedAtItsStartWhicheverTimelineArrivesFirst(t *test
 	}
 	require.Equal(t, []int64{segments[startIndex].Records[0].MediaTime}, listCaptionTimes(t, destination))
 }
+
+func TestConfirmedRepetitionOfAnUndoneStartIsInTheHistory(t *testing.T) {
+	for _, isConfirmed := range []bool{false, true} {
+		for _, hasRecords := range []bool{false, true} {
+			segments := buildTimelines(0, 25, 25, 25)
+			cue := media.Cue{ID: "deal", Revision: 1, StartDate: getDate(3), Duration: time.Second}
+			getPosition := func(index int) media.Position { return segments[index].Records[0].Position }
+			for _, index := range []int{3, 4, 7, 8} {
+				segments[index].Records[0].Cues = []media.Cue{cue}
+			}
+			changes := []media.ConfirmedChanges{{Undone: media.PositionRange{Before: getPosition(5)}}, {Undone: media.PositionRange{Before: getPosition(10)}}}
+			if isConfirmed {
+				changes[1].Undone.After = getPosition(7)
+				changes = slices.Insert(changes, 1, media.ConfirmedChanges{Cues: []media.CueChange{{Position: getPosition(7), Cue: cue}}})
+			}
+			if !hasRecords {
+				segments = slices.Delete(segments, 7, 10)
+			}
+			recording, err := archive.New(archivetest.NewMemoryStore()).ReadOrCreateRecording(t.Context(), testID)
+			require.NoError(t, err)
+			recording, _, err = recording.Append(t.Context(), archive.Batch{Segments: segments})
+			require.NoError(t, err)
+			for _, change := range changes {
+				recording, err = recording.AddConfirmedChanges(t.Context(), []media.ConfirmedChanges{change})
+				require.NoError(t, err)
+			}
+			cues, err := recording.ListCues(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, isConfirmed, len(cues) == 1, "confirmed: %t, with records: %t", isConfirmed, hasRecords)
+		}
+	}
+}

@@ -105,7 +105,10 @@ func (r *Recording) resolveCue(stored storedCue) (cue media.Cue, exists bool) {
 	if !r.isUndone(stored.statePosition) {
 		return stored.Cue, true
 	}
-	return stored.WithoutEnd(), !r.isUndone(stored.firstPosition)
+	// A repeated start can restore a revision with its date. It then has outlasted the range of its first position.
+	return stored.WithoutEnd(), !slices.ContainsFunc(r.undoneRanges, func(undone media.PositionRange) bool {
+		return undone.Contains(stored.firstPosition) && undone.Contains(stored.statePosition)
+	})
 }
 
 // ListCues returns every revision of every cue in its newest state, in the order of their start dates.

@@ -19,8 +19,7 @@ revision changes once. etcd had no captions.
 **Cost.** One more key in each write that changes a cue, and one write to etcd per caption (two for a scheduled one), which its 201 awaits for up to 1 s. A control node reads a recording's root
 every 5 s while it has queued changes. Revision numbers can jump.
 
-**What remains.** [Three faults of captions](loss-602-captions.md) were fixed later. A cue whose start was undone starts again as revision 1,
-so a viewer who saw the pending one sees its date range ID again; the history and the replay have only the second. A recording of an earlier release keeps its undone revisions, but they now end at the next one.
+**What remains.** [Three faults of captions](loss-602-captions.md) were fixed later, and [undone date ranges](loss-602-undone-date-ranges.md) in part. A recording of an earlier release keeps its undone revisions, but they now end at the next one.
 
 **Tests.** `TestHistoryHasExactlyTheConfirmedRevisionsWhateverIsLostOrUndone`, `TestConfirmedCaptionIsRecordedOnce`, `TestEndThatANewTimelineHasUndoneDoesNotEndTheRecording`,
 `TestConfirmedChangeWaitsInTheOutboxUntilItsRecordingHasIt`,

@@ -23,6 +23,9 @@ Resuming any clip of an ended show: the request of a download that began during 
 **Cost.** `curl -C -` exits with 33 at a router, even if the file has not changed. It resumes at the redirect's URL.
 
 **Remains.** A client that sends bounded ranges to the router without a validator can still join two files, unless it compares their lengths.
+No answer of a router is right for both of two clients that send the same bytes: one has the start of the present file, and the other that of an earlier one, from before the show's end, a filled gap, thinning or an upgrade.
+`curl -C -` and `wget -c` send only an offset, so one of them must fail, or the other gets a corrupt file (`TestKnownIssueRangesAtARouterCannotNameTheirFile`). Resuming only clips that have never changed needs proof of that,
+and a recording does not store which release has served it, or whether it was requested during the show. Bounded ranges are served because refusing them would stop the players that read a file that way.
 The standard server reports progress only per chunk.
 
 **Tests.** `TestWgetGetsNoWholeFileForARangeOfAnotherVersion`, `TestResumptionThroughTheRouterNeedsAValidatorAfterTheEnd`, and `internal/archive/replay/slow_download_test.go`.

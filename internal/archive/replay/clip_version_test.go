@@ -234,3 +234,23 @@ func TestLibavformatWithABrowsersUserAgentGetsItsRangeOrAnError(t *testing.T) {
 	f.service.states.expireEntry(testID, 0)
 	assert.Equal(t, http.StatusPreconditionFailed, fetchStatus())
 }
+
+func TestKnownIssueRangesAtARouterCannotNameTheirFile(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(3, true)
+	f := startFixture(t, "", log)
+	fetchThroughRouter := func(rangeValue string) answer {
+		name, _ := f.fetchRedirect(frontend.ReplayRequest{Range: rangeValue})
+		return f.fetchRange(name, rangeValue)
+	}
+	growing := fetchThroughRouter("")
+	log.appendSegments(2, true)
+	log.appendEnd()
+	f.writeLog(log)
+	f.service.states.expireEntry(testID, 0)
+	bounded := fetchThroughRouter("bytes=1000-1999")
+	require.Equal(t, http.StatusPartialContent, bounded.status, "if the range is refused, make this test assert that")
+	require.NotEqual(t, growing.body[1000:2000], bounded.body)
+	require.Equal(t, http.StatusOK, fetchThroughRouter("bytes=1000-").status, "if the download of a finished file resumes, make this test assert that")
+	t.Skip("expected failure of MEDIA-601: a bounded range is of another file, and an open one gets the whole file")
+}

@@ -146,7 +146,10 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 	for _, pending := range p.pendingCues {
 		pending.command = p.resolveCommand(pending)
 		dates := commandDates{record: commandDate, effect: nextFrameDate, request: pending.earliestRequestDate, proven: pending.provenDate}
-		if pending.command.Action == CueStart {
+		undone := p.findUndoneCue(pending.command, commandDate)
+		if undone != nil {
+			dates.effect = undone.FirstStartDate()
+		} else if pending.command.Action == CueStart {
 			dates.effect = p.selectStartDate(pending, header, startTime, now)
 		}
 		changed, err := cues.applyCommand(pending.command, dates)
@@ -155,6 +158,9 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 		}
 		if changed != nil {
 			err = p.checkOrder(cues, pending, now)
+		}
+		if changed != nil && undone != nil && undone.Revision > 1 { // Viewers may have seen its updates too.
+			changed[len(changed)-1].Tracking.SkippedRevisionCount = (undone.Revision/media.RevisionReserve + 1) * media.RevisionReserve
 		}
 		if err == nil {
 			p.recordUpdate(cues, pending, header.CaptureDate)
@@ -181,6 +187,21 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 		}
 	}
 	return cues
+}
+
+// findUndoneCue returns the newest revision that a lost timeline had of the cue whose start command repeats, if that start would still run at
+// date, or nil. Viewers may have seen its date range, whose ID must keep its start date.
+func (p *Packager) findUndoneCue(command CueCommand, date time.Time) *media.Cue {
+	lost := p.findLostRecord()
+	if lost == nil || command.Action != CueStart {
+		return nil
+	}
+	index := cueList(lost.Cues).findNewest(command.ID)
+	duration, _ := command.ParseTotalDuration() // The command is valid.
+	if index < 0 || cueList(lost.Cues).checkRepeatedStart(index, command.Cue) != nil || !date.Before(lost.Cues[index].FirstStartDate().Add(duration)) {
+		return nil
+	}
+	return &lost.Cues[index]
 }
 
 // RecordRequestDelay reports that a fault may have kept control nodes' requests from the packager until now.
