@@ -115,6 +115,9 @@ func newWebhookTransport() *http.Transport {
 
 // Run sends events until ctx ends.
 func (s *WebhookSender) Run(ctx context.Context) {
+	if s.Channels != nil {
+		s.Channels.RememberLabels()
+	}
 	for err := s.prepareOutbox(ctx); err != nil; err = s.prepareOutbox(ctx) {
 		if s.Logger.Debug("webhooks wait for etcd", "error", err); !wait.Sleep(ctx, electionCheckInterval) {
 			return

@@ -168,3 +168,21 @@ func TestWebhookIgnoresACacheThatIsBehindItsRevision(t *testing.T) {
 		f.requireSellers(t)
 	})
 }
+
+func TestWebhookKeepsTheLabelsOfAChannelThatTheFifthReleaseDeletes(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := &labelFixture{webhookFixture: newWebhookFixture(t, acceptEveryEvent)}
+		channelID := f.createShop(t, "first")
+		f.setLabels(t, metadata.Labels{"seller": "last"})
+		sender := f.newSender(t, "control-1")
+		sender.Channels = metadata.NewChannels(f.etcd.NewClient(t))
+		metadatatest.RunInBackground(t, sender.Channels.Run)
+		metadatatest.RunInBackground(t, sender.Run)
+		time.Sleep(time.Second)
+		_, err := sender.Channels.CompareAndDelete(t.Context(), "shop", sender.Channels.Cached("shop").Revision)
+		require.NoError(t, err)
+		f.queueEvent(t, channelID, "last")
+		f.requireSellers(t)
+	})
+}

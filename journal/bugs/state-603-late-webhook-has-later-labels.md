@@ -33,6 +33,9 @@ Every 10 s, the elected sender deletes the keys that no undelivered event needs,
 If the ID went to another name, which was deleted too, the event had that channel's labels, because a last state is kept by ID. It now has its name, serves only that name's events, and passes its labels on under that name
 (`TestWebhookLacksTheLabelsOfAnotherNameWithItsID`).
 
+**A second regression,** found by an independent test of the upgrade: a control node of the fifth release stores no labels at a deletion, so an upgraded sender gave that show's `broadcast.ended` none. As in that release, the sender now falls back on
+the last labels that its cache had, for an hour (`TestWebhookKeepsTheLabelsOfAChannelThatTheFifthReleaseDeletes`).
+
 **Remains.** An expired cue's `cue.ended` is queued 2 s after its end, and has the labels of that time. Labels are ordered by etcd's revisions, and nothing is written at an expiry, which a late bid can still undo.
 An order would need a write at each planned end, or the comparison of an origin's clock with a control node's. Neither was built. During an upgrade, a control node of an earlier release stores no replaced labels, so an event that waits across its change has the later ones.
 

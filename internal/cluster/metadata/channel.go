@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"vaselka/internal/media"
@@ -110,6 +111,8 @@ type Channels struct {
 	releasedNames *Table[releasedName]
 	// replacedLabels has the earlier labels that undelivered events may need.
 	replacedLabels *Table[Labels]
+	// seenLabels maps a seenLabelsKey to *Labels, once RememberLabels has been called.
+	seenLabels sync.Map
 	// readLimiter bounds the etcd reads that encoders with wrong keys can cause.
 	readLimiter *rate.Limiter
 	keyIndex    keyIndex

@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 )
 
 // The transaction that changes a channel's labels, or deletes it, stores the replaced labels under NAME/ID/PREVIOUS_REVISION. That key's own
@@ -26,6 +27,27 @@ func (c *Channels) buildDeletedLabelsPuts(deleted DeletedChannel) ([]Clause, err
 	}
 	write, err := c.replacedLabels.BuildPut(fmt.Sprintf("%s/%d/deleted-%d", deleted.Name, deleted.Channel.ID, deleted.DeletedAt.UnixNano()), deleted.Channel.Settings.Labels)
 	return []Clause{write}, err
+}
+
+// seenLabelsRetention is how long RememberLabels keeps those of a deleted channel.
+const seenLabelsRetention = time.Hour
+
+type seenLabelsKey struct {
+	name string
+	id   uint64
+}
+
+// RememberLabels lets ReadLabelsAtRevision use the last cached labels of a channel that the fifth release deletes, which stores none.
+func (c *Channels) RememberLabels() {
+	c.Subscribe(func(change Change[Channel]) {
+		name, previousID := change.Current.Key, change.Previous.Value.ID
+		if change.Current.Exists() {
+			c.seenLabels.Store(seenLabelsKey{name, change.Current.Value.ID}, new(change.Current.Value.Settings.Labels))
+		}
+		if labels, isSeen := c.seenLabels.Load(seenLabelsKey{name, previousID}); isSeen && previousID != change.Current.Value.ID {
+			time.AfterFunc(seenLabelsRetention, func() { c.seenLabels.CompareAndDelete(seenLabelsKey{name, previousID}, labels) })
+		}
+	})
 }
 
 // sortKeysByRevision returns the keys of revisions, from the oldest.
@@ -59,6 +81,8 @@ func (c *Channels) readReplacedLabels(ctx context.Context, current Entry[Channel
 		}
 		if deleted, err := c.GetDeleted(ctx, id); err != nil || deleted.Name == current.Key {
 			return deleted.Channel.Settings.Labels, err
+		} else if labels, isSeen := c.seenLabels.Load(seenLabelsKey{current.Key, id}); isSeen {
+			return *labels.(*Labels), nil
 		} else if len(keys) == 0 {
 			return nil, nil
 		}
