@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"vaselka/internal/cluster/metadata"
@@ -17,7 +18,7 @@ import (
 // See journal/bugs/security-601-recovery-lifts-later-restrictions.md.
 
 const (
-	// maxQueuedAccessChangeCount bounds the changes that wait for the archive. Further ones are dropped, and logged.
+	// maxQueuedAccessChangeCount bounds the changes that wait for the archive or etcd. Further ones are dropped, and logged.
 	maxQueuedAccessChangeCount = 100_000
 	maxAccessBatchCount        = 1000
 	accessLogRetryInterval     = time.Second
@@ -34,6 +35,10 @@ func (a *API) RunAccessLog(ctx context.Context) {
 	if a.Archive == nil {
 		return
 	}
+	spool := newAccessSpool(a.Archive, a.Channels.GetClient())
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { spool.run(ctx, a.Logger) })
 	queue := make(chan *queuedAccessChange, maxQueuedAccessChangeCount)
 	a.subscribeToAccessChanges(func(change queuedAccessChange, revision int64) {
 		change.Position = metadata.NewPosition(a.Channels.GetHistoryID(), revision)
@@ -56,7 +61,7 @@ func (a *API) RunAccessLog(ctx context.Context) {
 			pending = append(pending, <-queue)
 		}
 		var err error
-		if pending, err = a.storeAccessChanges(ctx, pending); err != nil {
+		if pending, err = a.storeAccessChanges(ctx, spool, pending); err != nil {
 			a.Logger.Debug("changes of access will be copied to the archive later", "error", err)
 			if !wait.Sleep(ctx, accessLogRetryInterval) {
 				return
@@ -68,7 +73,11 @@ func (a *API) RunAccessLog(ctx context.Context) {
 func (a *API) subscribeToAccessChanges(enqueue func(change queuedAccessChange, revision int64)) {
 	a.Channels.Subscribe(func(change metadata.Change[metadata.Channel]) {
 		previous, current := change.Previous, change.Current
-		if !previous.Exists() || previous.Value.ID != current.Value.ID {
+		if !previous.Exists() {
+			return
+		}
+		if previous.Value.ID != current.Value.ID {
+			enqueue(queuedAccessChange{AccessChange: metadata.AccessChange{ChannelID: previous.Value.ID, IsDeleted: true}}, a.Channels.GetChangeRevision())
 			return
 		}
 		if described, isChanged := metadata.DescribeAccessChange(previous.Value, current.Value); isChanged {
@@ -87,7 +96,7 @@ func (a *API) subscribeToAccessChanges(enqueue func(change queuedAccessChange, r
 }
 
 // storeAccessChanges returns the changes that must be stored again. One that needs etcd does not hold back the others.
-func (a *API) storeAccessChanges(ctx context.Context, pending []*queuedAccessChange) (remaining []*queuedAccessChange, _ error) {
+func (a *API) storeAccessChanges(ctx context.Context, spool *accessSpool, pending []*queuedAccessChange) (remaining []*queuedAccessChange, _ error) {
 	readErr := a.addRevokedViewers(ctx, pending)
 	changes := make([]metadata.AccessChange, len(pending))
 	for index, change := range pending {
@@ -95,9 +104,7 @@ func (a *API) storeAccessChanges(ctx context.Context, pending []*queuedAccessCha
 			remaining = append(remaining, change)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
-	if err := a.Archive.AppendAccessChanges(ctx, changes); err != nil {
+	if err := spool.appendChanges(ctx, changes); err != nil {
 		return pending, errors.Join(readErr, err)
 	}
 	return remaining, readErr

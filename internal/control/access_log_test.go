@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,6 +85,7 @@ func TestRecoveryKeepsTheRestrictionsThatFollowedItsBackup(t *testing.T) {
 		original.setAccess(t, "later", false, true)
 		time.Sleep(time.Minute)
 		isStoreDown.Store(false)
+		time.Sleep(accessSpoolRetryInterval)
 
 		// The second recovery also has the changes of the first one's history.
 		for _, expectedNames := range [][]string{{"restricted"}, {"restricted", "resumed"}} {
@@ -137,4 +139,73 @@ func TestKnownIssueRecoveryWithoutTheStoreLiftsALaterSuspension(t *testing.T) {
 	if !t.Failed() {
 		t.Skip("expected failure of SECURITY-601: the channel is no longer suspended")
 	}
+}
+
+func TestAccessLogOutlastsARestartDuringAnOutageOfTheStore(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		store, ctx, original := archivetest.NewMemoryStore(), t.Context(), newFixture(t)
+		absentStore := store
+		absentStore.Intercept = func(context.Context, func() error) error { return errors.New("the store is down") }
+		original.Archive = archive.New(absentStore)
+		_, err := original.client.ProvisionChannel(ctx, "shop", "")
+		require.NoError(t, err)
+		backup, err := original.client.Backup(ctx)
+		require.NoError(t, err)
+		processContext, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		var process sync.WaitGroup
+		process.Go(func() { original.RunAccessLog(processContext) })
+		time.Sleep(time.Second)
+		original.setAccess(t, "shop", false, true)
+		process.Wait()
+
+		original.Archive = archive.New(store)
+		metadatatest.RunInBackground(t, original.RunAccessLog)
+		result, err := startLoggingFixture(t, store).client.RestoreBackup(ctx, backup)
+		require.NoError(t, err)
+		require.Equal(t, []string{"shop"}, result.SuspendedNames)
+		spooled, err := newAccessSpool(nil, original.Channels.GetClient()).batches.List(ctx)
+		require.NoError(t, err)
+		require.Empty(t, spooled)
+	})
+}
+
+func TestRecoveryReturnsALaterDeletedChannelSuspended(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		store, ctx := archivetest.NewMemoryStore(), t.Context()
+		original, keys := startLoggingFixture(t, store), map[string]admin.IssuedKey{}
+		for _, name := range []string{"deleted", "reused", "restored-earlier"} {
+			key, err := original.client.ProvisionChannel(ctx, name, "")
+			require.NoError(t, err)
+			keys[name] = key
+			original.setAccess(t, name, true, false)
+		}
+		backup, err := original.client.Backup(ctx)
+		require.NoError(t, err)
+		require.NoError(t, original.client.DeleteChannel(ctx, "restored-earlier"))
+		_, err = original.client.RestoreBackup(ctx, backup)
+		require.NoError(t, err)
+		for range 3 { // The cache of channels does not see these revisions.
+			_, err = original.ScopedTokens.Update(ctx, "unused", func(tokenEntry) (admin.StoredToken, error) { return admin.StoredToken{}, nil })
+			require.NoError(t, err)
+		}
+		backup, err = original.client.Backup(ctx)
+		require.NoError(t, err)
+		require.NoError(t, original.client.DeleteChannel(ctx, "deleted"))
+		require.NoError(t, original.client.DeleteChannel(ctx, "reused"))
+		_, err = original.Channels.CreateWithUsedID(ctx, "reused", metadata.Channel{ID: keys["reused"].ChannelID}, func() error { return nil })
+		require.NoError(t, err)
+		original.setAccess(t, "reused", false, true)
+		original.setAccess(t, "reused", false, false)
+
+		recovered := startLoggingFixture(t, store)
+		result, err := recovered.client.RestoreBackup(ctx, backup)
+		require.NoError(t, err)
+		require.Equal(t, []string{"deleted", "reused"}, result.SuspendedNames)
+		assert.True(t, recovered.readChannel(t, "deleted").AcceptsStreamKey(keys["deleted"].StreamKey))
+		assert.False(t, recovered.readChannel(t, "reused").AcceptsStreamKey(keys["reused"].StreamKey))
+		assert.False(t, recovered.readChannel(t, "reused").Settings.IsPublic)
+	})
 }

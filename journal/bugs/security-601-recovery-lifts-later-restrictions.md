@@ -22,6 +22,13 @@ The recovery applies only restrictions, because an edge can write a `file://` st
 **Cost.** One PUT per change and control node, mostly of the same object, which nothing deletes. A recovery reads each object since its backup, 64 at a time; that was not measured with S3.
 A viewer who was revoked and readmitted after the backup is revoked again.
 
-**Remains.** The last two rows. A change is not copied if all control nodes stop before the store has it, or if all run an earlier release.
+**The fix's own bugs,** found by an independent test of the operator's tools.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| After a rolling restart during an outage of the store, a recovery lifted everything without a warning. | The queue was only in memory. | What the store refuses waits in etcd's `access-log-spool/`. | `TestAccessLogOutlastsARestartDuringAnOutageOfTheStore` |
+| A deleted channel returned public, also if `--archived-id` had brought it back private and with another key. | Deletions and creations were no changes. | A deletion is one, and the channel returns suspended. A change after it shows that the ID was used again, so the channel is then private and has no key. | `TestRecoveryReturnsALaterDeletedChannelSuspended` |
+
+**Remains.** The last two rejected options. A change is lost if etcd is lost before the store has it, or if all control nodes run an earlier release.
 
 **Tests.** `TestRecoveryKeepsTheRestrictionsThatFollowedItsBackup`, `TestRecoveryKeepsALaterTakedown` and `TestKnownIssueRecoveryWithoutTheStoreLiftsALaterSuspension`.

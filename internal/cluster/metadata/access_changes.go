@@ -25,6 +25,7 @@ func (p Position) Compare(other Position) int {
 type AccessChange struct {
 	Position  Position `json:"position"`
 	ChannelID uint64   `json:"channel_id,string,omitempty"`
+	IsDeleted bool     `json:"deleted,omitempty"`
 	// IsSuspended and IsPublic are nil unless they have changed.
 	IsSuspended    *bool           `json:"suspended,omitempty"`
 	IsPublic       *bool           `json:"public,omitempty"`
@@ -53,8 +54,14 @@ func DescribeAccessChange(previous, current Channel) (change AccessChange, isCha
 }
 
 // applyRestrictions returns channel with the restrictions that its changes, in their order, have left in force. It lifts none of
-// channel's own, because the changes come from a store that less trusted nodes can write.
+// channel's own, because the changes come from a store that less trusted nodes can write. A channel that was deleted is suspended. If its ID was used
+// again, its privacy and keys from then are not known, so it is private and has none.
 func applyRestrictions(channel Channel, changes []AccessChange) Channel {
+	if index := slices.IndexFunc(changes, func(change AccessChange) bool { return change.IsDeleted }); index >= 0 {
+		if channel.Settings.IsSuspended = true; slices.ContainsFunc(changes[index:], func(change AccessChange) bool { return !change.IsDeleted }) {
+			channel.Settings.IsPublic, channel.StreamKeys = false, []StreamKey{}
+		}
+	}
 	isSuspended, isPublic := false, true
 	for _, change := range changes {
 		isSuspended, isPublic = *cmp.Or(change.IsSuspended, &isSuspended), *cmp.Or(change.IsPublic, &isPublic)

@@ -27,6 +27,8 @@ type cache[T any] struct {
 	confirmationRequests chan struct{}
 	// revision is the etcd revision that the cache has reached, or 0 if the table must be read.
 	revision atomic.Int64
+	// changeRevision is that of the event or the reading that is being applied.
+	changeRevision atomic.Int64
 	// notifyMutex serializes changes with their callbacks. It is taken before mutex, which callbacks may take.
 	notifyMutex sync.Mutex
 	subscribers []func(Change[T])
@@ -129,6 +131,9 @@ func (c *cache[T]) ConfirmationTime() time.Time {
 
 // Revision returns an etcd revision up to which the cache reflects every write, or 0.
 func (c *cache[T]) Revision() int64 { return c.revision.Load() }
+
+// GetChangeRevision gives a callback of Subscribe the revision of its deletion, or a later one if the watch has missed that.
+func (c *cache[T]) GetChangeRevision() int64 { return c.changeRevision.Load() }
 
 // RequestConfirmation makes the confirmation time pass the present soon. It does not block, and all requests together
 // cost at most ten small reads a second.

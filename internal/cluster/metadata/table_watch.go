@@ -44,6 +44,7 @@ func (t *tableTarget[T]) loadEntries(ctx context.Context, stream *watchStream) e
 	if err != nil {
 		return err
 	}
+	t.changeRevision.Store(response.Header.Revision)
 	isListed := make(map[string]bool, len(response.Kvs))
 	for _, pair := range response.Kvs {
 		isListed[string(pair.Key)] = true
@@ -67,6 +68,7 @@ func (t *tableTarget[T]) applyResponse(response *etcdserverpb.WatchResponse) err
 		t.revision.Store(max(t.Revision(), response.Header.Revision))
 	}
 	for _, event := range response.Events {
+		t.changeRevision.Store(event.Kv.ModRevision)
 		t.deliverEvent(event, t.applyEntry)
 		t.revision.Store(event.Kv.ModRevision)
 	}
