@@ -78,6 +78,8 @@ type Node struct {
 	drainSteps []func(context.Context)
 	// localDrainSteps need no other node. They run after the drain delay, also while etcd is unavailable.
 	localDrainSteps []func(context.Context)
+	// finalDrainSteps follow the last HTTP response.
+	finalDrainSteps []func(context.Context)
 	// closeSteps run in reverse order after all tasks have returned.
 	closeSteps []func()
 
@@ -296,6 +298,9 @@ func (n *Node) drain(runContext context.Context, registration *metadata.Registra
 		return false
 	}
 	_ = n.httpServer.Drain(ctx) // The only error is the timeout, which is logged below.
+	for _, step := range n.finalDrainSteps {
+		step(ctx)
+	}
 	isTimedOut := ctx.Err() != nil
 	ctx, cancel = context.WithTimeout(n.ctx, time.Second)
 	defer cancel()

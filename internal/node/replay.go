@@ -20,6 +20,7 @@ func (n *Node) addReplayWorkers(config *edge.Config) {
 	if n.archive != nil {
 		service := n.newReplayService()
 		config.NewReplayWorker, n.statusSources = service.NewWorker, append(n.statusSources, service)
+		n.finalDrainSteps = append(n.finalDrainSteps, service.WaitForUsageCollection)
 	}
 }
 

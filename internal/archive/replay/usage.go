@@ -9,12 +9,15 @@ import (
 	"vaselka/internal/archive"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/media"
+	"vaselka/internal/transport/wait"
 )
 
 const (
 	// counterCheckInterval is the time without growth after which a node looks for a counter in the store, and that between two looks.
 	// Its reports repeat the counter until the store has it.
 	counterCheckInterval = time.Minute
+	// collectionDelay exceeds the period of reports plus that at which an archiver reads them.
+	collectionDelay = 3 * time.Second
 	// maxCounterCount bounds the reports while no archiver runs. Beyond it, a counter that has stopped growing is dropped.
 	maxCounterCount = 1 << 14
 )
@@ -69,6 +72,17 @@ func (s *Service) FillReport(report *status.Report) {
 		s.usage.checkedAt = time.Now()
 		go s.removeStoredCounters(idle)
 	}
+}
+
+// WaitForUsageCollection returns once the archivers that run have had time to collect every counter, or ctx ends. It follows the last response.
+func (s *Service) WaitForUsageCollection(ctx context.Context) {
+	var delay time.Duration
+	s.usage.mutex.Lock()
+	for _, counter := range s.usage.counters {
+		delay = max(delay, time.Until(counter.EndDate.Add(collectionDelay)))
+	}
+	s.usage.mutex.Unlock()
+	wait.Sleep(ctx, min(delay, collectionDelay))
 }
 
 // removeStoredCounters forgets those of counters that the store has, unless they have grown meanwhile.

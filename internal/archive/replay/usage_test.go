@@ -32,3 +32,33 @@ func TestCounterIsReportedUntilTheStoreHasIt(t *testing.T) {
 		require.Empty(t, reportFor(2*counterCheckInterval).ReplayCounters)
 	})
 }
+
+func TestDrainWaitsOnlyForRecentUsage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := new(Service)
+		measureWait := func() time.Duration {
+			startTime := time.Now()
+			service.WaitForUsageCollection(t.Context())
+			return time.Since(startTime)
+		}
+		require.Zero(t, measureWait())
+		service.usage.addSegment(7, &archive.Segment{Duration: media.Timescale}, 1, 1, time.Now())
+		require.Equal(t, collectionDelay, measureWait())
+		time.Sleep(time.Second)
+		require.Zero(t, measureWait())
+	})
+}
+
+func TestKnownIssueDrainWithoutAnArchiverLosesReplayUsage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := &Service{archive: archive.New(archivetest.NewMemoryStore())}
+		service.usage.addSegment(7, &archive.Segment{Duration: media.Timescale}, 1, 1, time.Now())
+		service.WaitForUsageCollection(t.Context())
+		hours, err := service.archive.ListReplayUsage(t.Context(), 7, time.Time{}, time.Time{})
+		require.NoError(t, err)
+		require.Empty(t, hours)
+	})
+	if !t.Failed() {
+		t.Skip("expected failure of STATE-603: the edge exits with a counter that the store lacks")
+	}
+}
