@@ -197,7 +197,8 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 func (c *channel) isTakeoverPending() bool {
 	t := c.takeover
 	isWaitingForQueues := t != nil && t.isWriterUnavailable && c.writer == nil && c.node.saturation.delay >= busyDelay
-	return t != nil && t.isDistant() || c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose() || isWaitingForQueues)
+	isWaitingForRead := t != nil && t.isWriterUnavailable && t.reports == nil && t.replacesIntentWithRead() && !t.maySkipIntent()
+	return t != nil && t.isDistant() || c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose() || isWaitingForQueues || isWaitingForRead)
 }
 
 // cancelTakeover ends a takeover that has changed nothing, and fails the requests that wait for it.

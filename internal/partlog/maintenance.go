@@ -104,6 +104,7 @@ func (w *Writer) changeMembers(level priority) bool {
 			successor = w.findIdleSuccessor()
 		}
 		if successor != nil {
+			c.pauseEventsForHandover()
 			w.sendToFollower(successor, &Message{Type: TypeHandover, Reason: w.findChangeReason(level, true)})
 			return true
 		}

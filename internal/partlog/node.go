@@ -148,6 +148,7 @@ func (n *Node) Tick() {
 		n.expireProcessClocks()
 	}
 	n.updateRegionFitness()
+	n.confirmStatesAfterSilence()
 	n.expireAbsenceChecks()
 	n.swaps.isCollecting = true
 	n.maintainWriters()

@@ -1,6 +1,7 @@
 package partlog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -68,11 +69,26 @@ func (t *takeover) awaitsDistantMembers() bool {
 	return !t.reachesMember() && !isRemoved || !isOverdue && t.cause != CauseHandover && t.delegatedAt == 0 && t.channel.requestedChannelID() == t.channel.state.ChannelID
 }
 
-// maySkipIntent reports whether the takeover seals without an intent, which between regions takes as long as all of its other steps.
-// The writer has failed or has asked for it, and etcd has answered lately.
-func (t *takeover) maySkipIntent() bool {
+// replacesIntentWithRead reports whether a confirmation from etcd takes the place of the intent. Between regions, either takes as long as all
+// other steps of the takeover, but the read can start before them. The writer has failed or has asked for it, and etcd has answered lately.
+func (t *takeover) replacesIntentWithRead() bool {
 	n := t.node
 	return n.config.Self.Region != "" && t.channel.writer == nil && (t.cause != CauseHandover || t.isDistant()) && n.areStatesFresh()
+}
+
+// maySkipIntent reports whether the writer refuses connections, as after its exit, or etcd has answered since the writer last worked. Nothing undoes a seal, so
+// a writer that is only late must keep its stores if etcd has failed first.
+func (t *takeover) maySkipIntent() bool {
+	workedAt := min(t.startedAt, cmp.Or(t.channel.findWriterWorkedAt(), t.startedAt))
+	return t.replacesIntentWithRead() && (t.isWriterRefusing || t.node.stateConfirmedAt >= workedAt)
+}
+
+// confirmStatesAfterSilence starts the read of maySkipIntent while a writer's encoders still wait for it.
+func (n *Node) confirmStatesAfterSilence() {
+	isOverdue := func(p *peer) bool { return p.workedAt > n.stateConfirmedAt && n.tickedAt-p.workedAt >= witnessedAge }
+	if n.config.Self.Region != "" && n.areStatesFresh() && slices.ContainsFunc(n.peers, isOverdue) {
+		n.environment.RequestStateConfirmation()
+	}
 }
 
 // getIsolationTimeout returns the age of etcd's last confirmation from which a node is a poor writer. With regions, it outlasts an election.

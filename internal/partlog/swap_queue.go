@@ -91,6 +91,8 @@ type swapProgress struct {
 	swapRetryDelay time.Duration
 	// eventSwapDueAt is eventSwapPause after the result of the last writeEvents.
 	eventSwapDueAt time.Duration
+	// pausedGeneration is the last for which pauseEventsForHandover has postponed eventSwapDueAt.
+	pausedGeneration uint64
 }
 
 type queuedSwap struct {
@@ -138,6 +140,13 @@ func (c *channel) propose(state State, cause WriteCause) {
 		n.sendSwaps([]*channel{c})
 	} else if !c.isInSwapQueue {
 		c.isInSwapQueue, q.channels = true, append(q.channels, c)
+	}
+}
+
+// pauseEventsForHandover lets the successor's intent win, which would otherwise conflict with an auction's writes for several round trips.
+func (c *channel) pauseEventsForHandover() {
+	if c.pausedGeneration != c.state.Generation {
+		c.pausedGeneration, c.eventSwapDueAt = c.state.Generation, c.node.readClock()+failureTimeout
 	}
 }
 
@@ -241,7 +250,7 @@ func (n *Node) sendSwaps(channels []*channel) {
 		n.swaps.isCollecting = true
 		for index, c := range channels {
 			if swaps[index].Cause == writeEvents {
-				c.eventSwapDueAt = n.readClock() + eventSwapPause
+				c.eventSwapDueAt = max(c.eventSwapDueAt, n.readClock()+eventSwapPause)
 			}
 			c.handleSwapResult(results[index])
 		}

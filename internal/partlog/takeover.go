@@ -158,6 +158,8 @@ func (t *takeover) advance() {
 	case c.canPropose() && t.placeMembers() != nil:
 		if t.maySkipIntent() || t.isWriterProvenStopped() || c.finalReport != nil {
 			t.sealMembers()
+		} else if t.replacesIntentWithRead() {
+			t.node.environment.RequestStateConfirmation()
 		} else if !t.awaitsWitnesses() {
 			t.proposeIntent()
 		}

@@ -11,6 +11,6 @@ The same script then had 1.2 s between parts, and no lost frame.
 
 **Cost.** A takeover that starts at once after a kill waits for one read and up to one tick of 20 ms. All channels of an origin share that read.
 
-**Not changed.** With regions, a takeover still omits the intent on a confirmation of up to 2 s ago.
+**Not changed.** With regions, a refusal [still omits the intent](hang-608-regional-takeover-seals-without-etcd.md) on a confirmation of up to 2 s ago.
 
 **Test.** `TestRunningWriterThatRefusesConnectionsIsNotSealedWithoutEtcd`.

@@ -46,6 +46,17 @@ func TestDrainEndsAndThirdStoresReturnDuringAuctions(t *testing.T) {
 	})
 }
 
+func TestHandoverDoesNotLoseConflictsToAnAuction(t *testing.T) {
+	configure := func(c *channel) {
+		c.world.regions.leaderIndex, c.hasAuction, c.encoderHosts = 0, true, c.world.listRegionHosts(2)
+	}
+	forEachConfiguredRegionalWorld(t, 12, 12, configure, func(w *world) {
+		startedAt := w.now
+		w.drainAndErase(w.listRegionHosts(2)[0])
+		w.require(w.now-startedAt < 3500*time.Millisecond, "the drain took %v", w.now-startedAt)
+	})
+}
+
 func TestRegionLeaseIsWrittenDuringAuctions(t *testing.T) {
 	forEachAuctionWorld(t, func(w *world, _ []*host) {
 		w.runUntilAllStates(0, "the region leases", func(state partlog.State) bool { return len(state.RegionLease.Arbiters) > 0 })
