@@ -215,6 +215,26 @@ func TestOriginsThatAlreadyFollowEtcdBecomeWitnesses(t *testing.T) {
 	waitForWitnesses(t, cluster, func(names []string) bool { return len(names) == 3 })
 }
 
+func TestWitnessIsReplacedUnderALeaderThatTheOriginsDoNotKnow(t *testing.T) {
+	t.Parallel()
+	cluster, controls, origins := startWithWitnesses(t, 6, nil)
+	leaders, _ := harness.DivideControls(t, &launcher.Cluster{Nodes: controls}, true)
+	var addresses []string
+	for _, control := range controls {
+		if control != leaders[0] {
+			addresses = append(addresses, control.Address("etcd"))
+		}
+	}
+	for _, origin := range origins {
+		origin.Kill()
+		origin.Command = append(slices.DeleteFunc(origin.Command, func(argument string) bool { return strings.HasPrefix(argument, "--etcd=") }), "--etcd="+strings.Join(addresses, ","))
+		harness.StartAndWaitUntilHealthy(t, origin)
+	}
+	lostName := waitForWitnesses(t, cluster, func(names []string) bool { return len(names) == 3 })[0]
+	cluster.FindNode(lostName).Kill()
+	waitForWitnesses(t, cluster, func(names []string) bool { return len(names) == 3 && !slices.Contains(names, lostName) })
+}
+
 func TestControlNodeThatTheOriginsDoNotKnowConfirmsChanges(t *testing.T) {
 	t.Parallel()
 	counts := harness.BuildControlOnlyCounts(3)

@@ -8,6 +8,7 @@
 
 **Fix.** A member that has not heard every witness also asks the other members to confirm. Their confirmation starts after the change, so it covers it. A pending request is logged with its path.
 
-**Remains.** As etcd's leader, such a member replaces no witness until the origins have restarted (by reading).
+**As etcd's leader,** such a member also replaced no witness, because only the leader selected them. After 6 s without the reports that it needs, it now says so in its status, and the other members select them.
+Each one first confirms the current set through its own reports, and the write is conditional. They prefer incumbents, so different views cause no alternation.
 
-**Test.** `TestControlNodeThatTheOriginsDoNotKnowConfirmsChanges`.
+**Test.** `TestControlNodeThatTheOriginsDoNotKnowConfirmsChanges` and `TestWitnessIsReplacedUnderALeaderThatTheOriginsDoNotKnow`.

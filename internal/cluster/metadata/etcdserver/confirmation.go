@@ -135,12 +135,13 @@ func (r *runningMember) readLocalRecord(ctx context.Context) (witness.Record, er
 	return record, err
 }
 
-// maintainWitnesses publishes the member's position until ctx ends. The leader also selects the witnesses.
+// maintainWitnesses publishes the member's position until ctx ends. The leader also selects the witnesses, or the others if the origins do not know it.
 func (m *Member) maintainWitnesses(ctx context.Context, running *runningMember) {
 	table, startedAt := newWitnessTable(m.client), time.Now()
 	// firstRecord is the first with the current set. Its position is not before the set's entry, so each witness that has it knows the set.
 	var firstRecord witness.Record
 	var setRevision int64
+	heardAt := startedAt
 	for ; ctx.Err() == nil; wait.Sleep(ctx, monitorInterval) {
 		entry, err := table.GetLocal(ctx, running, witnessSetKey)
 		select {
@@ -161,7 +162,12 @@ func (m *Member) maintainWitnesses(ctx context.Context, running *runningMember) 
 		m.witnesses.publishRecord(record)
 		awaited, _ := m.witnesses.publishRecord(firstRecord)
 		available, hasHeardAll := m.witnesses.listAvailable(), m.witnesses.hasHeardAll()
-		if running.Leader() != running.MemberID() || len(awaited) > 0 || !hasHeardAll && time.Since(startedAt) < witnessTimeout {
+		if len(awaited) == 0 && len(available) > 0 {
+			heardAt = time.Now()
+		}
+		isLeader := running.Leader() == running.MemberID()
+		running.isUnheardLeader.Store(isLeader && time.Since(heardAt) > witnessTimeout)
+		if !isLeader && !running.isPlanningDelegated.Load() || len(awaited) > 0 || !hasHeardAll && time.Since(startedAt) < witnessTimeout {
 			continue
 		}
 		if next := record.Set.Plan(available); !next.Equal(record.Set) {

@@ -65,7 +65,9 @@ type runningMember struct {
 	untilStop   context.Context
 	peerHandler http.Handler
 	heartbeats  *heartbeats
-	leases      *leaseForwarder
+	// isUnheardLeader is peerStatus.IsUnheardLeader of this member, and isPlanningDelegated that of any.
+	isUnheardLeader, isPlanningDelegated atomic.Bool
+	leases                               *leaseForwarder
 }
 
 // GetLocalStore returns nil unless etcd runs and has had a quorum, before which its data may be empty or far behind.
@@ -127,6 +129,7 @@ func (m *Member) Run(ctx context.Context, onJoined func()) error {
 		switch start = m.startOrJoin; {
 		case ctx.Err() != nil:
 			return nil
+		case errors.Is(err, errDiskFull):
 		case errors.Is(err, errBecomingSoleMember):
 			start = m.startAsSoleMember
 		case errors.Is(err, errJoinCanceled):
@@ -184,7 +187,8 @@ func (m *Member) superviseServer(ctx context.Context, server *embed.Etcd, onJoin
 	hasVoted.Store(running.isVoter() || running.IsIDRemoved(uint64(running.MemberID())))
 	go leaderMonitor{server.Server, dialPeer, running.heartbeats}.run(ctx)
 	go m.isolateMembers(ctx, running)
-	failure := make(chan error, 1)
+	failure := make(chan error, 2)
+	go func() { failure <- m.directory.monitorSpace(ctx) }()
 	// etcd closes its store only after the goroutines of GoAttach have returned.
 	running.GoAttach(func() { failure <- m.monitorCluster(ctx, running) })
 	running.GoAttach(func() { m.maintainWitnesses(ctx, running) })
@@ -239,6 +243,9 @@ func (m *Member) monitorCluster(ctx context.Context, running *runningMember) err
 			return errWithdrawn
 		}
 		statuses := m.queryPeers(ctx, m.config.Members, 0)
+		running.isPlanningDelegated.Store(slices.ContainsFunc(statuses, func(status peerStatus) bool {
+			return status.IsUnheardLeader && status.ClusterID == uint64(running.Cluster().ID())
+		}))
 		err := m.checkReplacement(ctx, statuses, uint64(running.Cluster().ID()), len(running.Cluster().Members()), running.Leader() != 0)
 		if err != nil || !wait.Sleep(ctx, clusterCheckDelay) {
 			return err

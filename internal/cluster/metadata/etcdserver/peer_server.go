@@ -79,7 +79,7 @@ func (r *runningMember) updateStatus(ctx context.Context, status *peerStatus, te
 	}
 	status.ClusterID, status.Members, status.ProposedToken = record.ClusterID, r.Cluster().Members(), ""
 	status.IsPopulated, _ = metadata.ReadLocalHistory(ctx, r)
-	status.IsRunning, status.HasHadQuorum = true, r.isReady()
+	status.IsRunning, status.HasHadQuorum, status.IsUnheardLeader = true, r.isReady(), r.isUnheardLeader.Load()
 	return err
 }
 

@@ -40,6 +40,8 @@ type peerStatus struct {
 	// Members is empty until etcd has started.
 	Members     []*membership.Member `json:"members,omitempty"`
 	IsPopulated bool                 `json:"populated,omitempty"`
+	// IsUnheardLeader reports that the member leads, and lacks the origins' reports, which go only to the addresses that they have started with.
+	IsUnheardLeader bool `json:"unheard_leader,omitempty"`
 
 	address string
 	err     error
