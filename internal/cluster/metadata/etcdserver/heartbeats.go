@@ -28,6 +28,9 @@ const (
 	heartbeatInterval = 25 * time.Millisecond
 	// A silence must have lasted this long at a majority, so one lossy link starts no election.
 	silenceTimeoutInOneRegion, silenceTimeoutBetweenRegions = 150 * time.Millisecond, 300 * time.Millisecond
+	// In one region, the timeout is at least twice the longest gap between heartbeats for gapRetention after it, up to maxSilenceTimeout.
+	// An overloaded member has such gaps, and each election fails all waiting requests, which adds to the overload.
+	gapRetention, maxSilenceTimeout = 10 * time.Second, 450 * time.Millisecond
 	// distanceResolution keeps the members of one region in the order of their IDs.
 	distanceResolution = 20 * time.Millisecond
 	// connectTimeout precedes the first retransmission of a SYN, which would count as distance.
@@ -55,15 +58,20 @@ type receivedHeartbeat struct {
 // heartbeats holds the newest heartbeat of each other member.
 type heartbeats struct {
 	silenceTimeout time.Duration
+	// followsGaps is false with regions, whose timeout is close to Raft's own.
+	followsGaps bool
 
 	mutex    sync.Mutex
 	received map[types.ID]receivedHeartbeat
 	// This process has run without a stall from resumedAt to tickedAt. During a stall, heartbeats wait in its sockets.
 	resumedAt, tickedAt time.Time
+	// longestGap is the longest time between two heartbeats of a stream lately. It ended at longestGapAt.
+	longestGap   time.Duration
+	longestGapAt time.Time
 }
 
 func newHeartbeats(hasRegions bool) *heartbeats {
-	h := &heartbeats{silenceTimeout: silenceTimeoutInOneRegion, received: map[types.ID]receivedHeartbeat{}}
+	h := &heartbeats{silenceTimeout: silenceTimeoutInOneRegion, followsGaps: !hasRegions, received: map[types.ID]receivedHeartbeat{}}
 	if hasRegions {
 		h.silenceTimeout = silenceTimeoutBetweenRegions
 	}
@@ -84,7 +92,21 @@ func (h *heartbeats) recordTick(now time.Time) {
 func (h *heartbeats) isSilent(id types.ID, now time.Time) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return now.Sub(h.tickedAt) <= h.silenceTimeout/2 && min(now.Sub(h.resumedAt), now.Sub(h.received[id].receivedAt)) > h.silenceTimeout
+	timeout := h.silenceTimeout
+	if h.followsGaps && now.Sub(h.longestGapAt) < gapRetention {
+		timeout = max(timeout, min(2*h.longestGap, maxSilenceTimeout))
+	}
+	return now.Sub(h.tickedAt) <= h.silenceTimeout/2 && min(now.Sub(h.resumedAt), now.Sub(h.received[id].receivedAt)) > timeout
+}
+
+// recordHeartbeat takes the time since the previous heartbeat of the same stream, or 0.
+func (h *heartbeats) recordHeartbeat(id types.ID, newest receivedHeartbeat, gap time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.received[id] = newest
+	if gap >= min(h.longestGap, maxSilenceTimeout/2) || newest.receivedAt.Sub(h.longestGapAt) >= gapRetention {
+		h.longestGap, h.longestGapAt = gap, newest.receivedAt
+	}
 }
 
 func (h *heartbeats) getNewest(id types.ID) receivedHeartbeat {
@@ -170,11 +192,11 @@ func (h *heartbeats) receiveStream(ctx context.Context, member *membership.Membe
 		if err := decoder.Decode(&newest.heartbeat); err != nil {
 			return err
 		}
-		newest.receivedAt = time.Now()
-		_ = conn.SetDeadline(newest.receivedAt.Add(handshakeTimeout))
-		h.mutex.Lock()
-		h.received[member.ID] = newest
-		h.mutex.Unlock()
+		now := time.Now()
+		gap := now.Sub(cmp.Or(newest.receivedAt, now))
+		newest.receivedAt = now
+		_ = conn.SetDeadline(now.Add(handshakeTimeout))
+		h.recordHeartbeat(member.ID, newest, gap)
 	}
 }
 

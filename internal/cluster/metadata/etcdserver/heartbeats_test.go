@@ -55,6 +55,24 @@ func TestOwnStallIsNoSilence(t *testing.T) {
 	require.True(t, h.isSilent(3, now))
 }
 
+func TestSilenceTimeoutFollowsRecentGaps(t *testing.T) {
+	h, now := newHeartbeats(false), time.Now()
+	measureTimeout := func(gap time.Duration) time.Duration {
+		heardAt := now
+		h.recordHeartbeat(3, receivedHeartbeat{receivedAt: heardAt}, gap)
+		for ; !h.isSilent(3, now); now = now.Add(time.Millisecond) {
+			h.recordTick(now)
+		}
+		return now.Sub(heardAt) - time.Millisecond
+	}
+	require.Equal(t, silenceTimeoutInOneRegion, measureTimeout(heartbeatInterval))
+	require.Equal(t, 260*time.Millisecond, measureTimeout(130*time.Millisecond))
+	require.Equal(t, 260*time.Millisecond, measureTimeout(heartbeatInterval))
+	require.Equal(t, maxSilenceTimeout, measureTimeout(time.Second))
+	now = now.Add(gapRetention)
+	require.Equal(t, silenceTimeoutInOneRegion, measureTimeout(heartbeatInterval))
+}
+
 func TestNearestMemberCampaignsFirst(t *testing.T) {
 	for name, test := range map[string]struct {
 		own, other time.Duration
