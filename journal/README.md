@@ -98,6 +98,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Scale](control-plane-scale.md) | What do 1,000 nodes cost? |
 | | [Shared reads](coalesced-reads.md) | What do 20,000 channels cost etcd and the admin API? |
 | | [etcd election](etcd-election.md) | Why does a killed leader cost 50 ms? |
+| | [etcd admission](etcd-admission.md) | Why does an overloaded etcd keep confirming reads and takeovers? |
 | | [etcd witnesses](etcd-witnesses.md) | Why can old etcd data neither vote nor answer? |
 | | [Zone loss](zone-loss.md) | Who must learn of a takeover, and what waits after many at once? |
 | | [Mass takeover](mass-takeover.md) | Why does a member take over, with one write, and why are writes batched? |

@@ -71,4 +71,6 @@ When the leader was paused for good, the writers' longest write had a median of 
 **We kept 150 ms.** False elections left p99 about the same. They cost up to 6% of the writes at 12%, up to 17% at 30%, and about doubled the longest write. A longer timeout would add 230 ms to every takeover after the loss
 of the leader's zone, which is when most takeovers occur. On cores that other work overloaded, 150 ms did worse: with five members at 30%, p99 was 436, 307 and 520 ms against 281, 312 and 302.
 
+It has [followed the gaps between heartbeats](etcd-admission.md#the-design) since an overload showed a higher cost.
+
 The writes of over a second were not traced. They fit a campaign whose candidate stalls too, which leaves the election to Raft's timeout.
