@@ -156,11 +156,12 @@ func (t *takeover) advance() {
 		t.startBroadcast()
 	case t.yieldsToWatchedChannels():
 	case c.canPropose() && t.placeMembers() != nil:
-		if t.maySkipIntent() || t.isWriterProvenStopped() || c.finalReport != nil {
+		switch {
+		case t.maySkipIntent() || t.isWriterProvenStopped() || c.finalReport != nil:
 			t.sealMembers()
-		} else if t.replacesIntentWithRead() {
+		case t.replacesIntentWithRead():
 			t.node.environment.RequestStateConfirmation()
-		} else if !t.awaitsWitnesses() {
+		case !t.awaitsWitnesses():
 			t.proposeIntent()
 		}
 	}

@@ -10,5 +10,5 @@
 
 **Also found.** A write that raised the sequence limit counted as one of events if it had any, and would have had their priority.
 
-**Test.** `TestGoodputStaysAtTheCapacityAtAnyLoad`, `TestRefusedWriteHasNoEffect`, `TestSlowLeaderGetsFewRequestsForManyRenewals`, `TestTakeoverDoesNotWaitForRequestsThatAnOverloadedEtcdHolds`,
+**Test.** `TestGoodputStaysAtTheCapacityAtAnyLoad`, `TestRefusedWriteHasNoEffect`, `TestQueuedWriteIsNotRepeated`, `TestSlowLeaderGetsFewRequestsForManyRenewals`, `TestTakeoverDoesNotWaitForRequestsThatAnOverloadedEtcdHolds`,
 `TestOriginSendsOneSmallRequestWhileEtcdRefuses` and `TestSilenceTimeoutFollowsRecentGaps`.

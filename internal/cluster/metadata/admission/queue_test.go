@@ -31,9 +31,8 @@ const (
 type slowLog struct {
 	writeCost, commitDelay time.Duration
 
-	mutex      sync.Mutex
-	busyUntil  time.Time
-	writeCount int
+	mutex     sync.Mutex
+	busyUntil time.Time
 }
 
 func (l *slowLog) interceptRequest(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
@@ -42,7 +41,7 @@ func (l *slowLog) interceptRequest(ctx context.Context, request any, _ *grpc.Una
 		l.busyUntil = time.Now()
 	}
 	if metadata.MeasureWrite(request) > 0 {
-		l.busyUntil, l.writeCount = l.busyUntil.Add(l.writeCost), l.writeCount+1
+		l.busyUntil = l.busyUntil.Add(l.writeCost)
 	}
 	delay := time.Until(l.busyUntil) + l.commitDelay
 	l.mutex.Unlock()
@@ -58,15 +57,24 @@ func (l *slowLog) interceptRequest(ctx context.Context, request any, _ *grpc.Una
 type loadedEtcd struct {
 	table          *metadata.Table[string]
 	confirmedCount atomic.Int64
-	refusedKeys    sync.Map
-	stop           func()
+	// requestCount counts the arrivals of requests with the priority -2.
+	requestCount atomic.Int64
+	etcd         *metadatatest.Etcd
+	stop         func()
 }
 
 func startLoadedEtcd(t *testing.T, log *slowLog, hasRegions bool, writerCount int, priority int8) *loadedEtcd {
-	etcd := metadatatest.StartEtcdInMemory(t, func(config *etcdserver.Config) {
-		config.Interceptors = []grpc.ServerOption{grpc.ChainUnaryInterceptor(admission.NewQueue(hasRegions).InterceptRequest, log.interceptRequest)}
+	e := new(loadedEtcd)
+	countRequest := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		if metadata.ReadWritePriority(ctx) == -2 {
+			e.requestCount.Add(1)
+		}
+		return handle(ctx, request)
+	}
+	e.etcd = metadatatest.StartEtcdInMemory(t, func(config *etcdserver.Config) {
+		config.Interceptors = []grpc.ServerOption{grpc.ChainUnaryInterceptor(countRequest, admission.NewQueue(hasRegions).InterceptRequest, log.interceptRequest)}
 	})
-	e := &loadedEtcd{table: metadata.NewTable[string](etcd.NewClient(t), "values")}
+	e.table = metadata.NewTable[string](e.etcd.NewClient(t), "values")
 	var writers sync.WaitGroup
 	var isStopped atomic.Bool
 	for writerIndex := range writerCount {
@@ -75,8 +83,8 @@ func startLoadedEtcd(t *testing.T, log *slowLog, hasRegions bool, writerCount in
 				key := fmt.Sprint(writerIndex, "-", index)
 				if err := e.writeValue(t, key, priority); err == nil {
 					e.confirmedCount.Add(1)
-				} else if assert.ErrorIs(t, err, metadata.ErrOverloaded) {
-					e.refusedKeys.Store(key, nil)
+				} else {
+					assert.ErrorIs(t, err, metadata.ErrOverloaded)
 				}
 			}
 		})
@@ -137,6 +145,18 @@ func TestHigherPrioritiesStarveNoWrite(t *testing.T) {
 		e := startLoadedEtcd(t, &slowLog{writeCost: 10 * time.Millisecond}, false, 60, 5)
 		time.Sleep(time.Second)
 		require.NoError(t, e.writeValue(t, "events", -2))
+	})
+}
+
+func TestQueuedWriteIsNotRepeated(t *testing.T) {
+	memnet.RunTest(t, func(t *testing.T) {
+		e := startLoadedEtcd(t, &slowLog{writeCost: 10 * time.Millisecond}, false, 80, -1)
+		time.Sleep(time.Second)
+		startTime, table := time.Now(), metadata.NewTable[string](e.etcd.NewClient(t), "values")
+		_, _, err := table.CompareAndSwap(metadata.WithWritePriority(t.Context(), -2), "events", 0, "")
+		require.NoError(t, err)
+		require.Greater(t, time.Since(startTime), 500*time.Millisecond, "the write must be overdue")
+		assert.EqualValues(t, 1, e.requestCount.Load())
 	})
 }
 

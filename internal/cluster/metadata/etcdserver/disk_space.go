@@ -32,7 +32,7 @@ var errDiskFull = errors.New("the disk is full")
 func (d dataDirectory) checkSpace(size int64) error {
 	directory, err := os.Open(string(d))
 	if err != nil {
-		return nil //nolint:nilerr // etcd reports a directory that it cannot use.
+		return nil // etcd reports a directory that it cannot use.
 	}
 	defer directory.Close()
 	if durablefile.LacksSpace(directory, size) {
