@@ -20,6 +20,8 @@ const (
 	delaySampleCount = 7
 	// stallCount stalls show a lack of CPU time if they cover most of the time since the first. One pause or two do not.
 	stallCount = 3
+	// maxStallSeriesCount expected stalls can follow each other by chance, without a pause in which the node would catch up.
+	maxStallSeriesCount = 6
 	// caughtUpCount timely samples in a row show that the work of the last stall is done. A process that exceeds a quota never has them.
 	caughtUpCount = 3
 	// allowanceFactor is the number of queues in which a request and its answer wait.
@@ -170,7 +172,7 @@ func (n *Node) isSaturated() bool {
 		burstDuration = max(ProgressTimeout/max(s.delay/maxRecoveryDelay, 1), pingInterval)
 	}
 	if n.shedding.suspendedCount == 0 { // So does the backlog of a stall, which others can interrupt.
-		burstDuration = max(burstDuration, stallCount*s.priorStall)
+		burstDuration = max(burstDuration, maxStallSeriesCount*s.priorStall)
 	}
 	return s.saturatedUntil-s.saturatedSince >= burstDuration // The delay of stalls outlasts the last one.
 }
