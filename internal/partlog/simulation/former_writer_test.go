@@ -4,16 +4,7 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 )
-
-// In this seed, an acknowledgement once reached a superseded writer 4.7 s late, after the fence of its successor's region. Its schedule
-// has changed since, and only the next test fails without mayBeFencedWithSuccessor.
-func TestSeedWithAcknowledgementAfterTheFence(t *testing.T) {
-	_, err := runSeed(newUnfitRegionWorld, 7913074689)
-	require.NoError(t, err)
-}
 
 // The former writer keeps its own region lease, which the fence of its successor does not revoke.
 func TestFormerWriterCommitsNothingAfterItsSuccessorIsFenced(t *testing.T) {
