@@ -36,8 +36,8 @@ type saturation struct {
 	sampledAt time.Duration
 	// timelyCount is the number of consecutive samples without a stall or a wait.
 	timelyCount int
-	// timelyAt is the time of the last such sample. lateness is the sum of both delays of the newest sample.
-	timelyAt, lateness time.Duration
+	// timelyAt is the time of the last such sample. timerDelay is that of the newest sample.
+	timelyAt, timerDelay time.Duration
 	// stalls are the last periods in which the process did not run, newest first.
 	stalls [stallCount]delay
 	// delay is the time that work waits at this node: the median of samples, or what the stalls cause.
@@ -109,8 +109,8 @@ func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
 // addSample adds the wait for a core to taskDelay. A process that shares its cores has that wait at each wakeup, whereas a stall
 // follows a timely one.
 func (s *saturation) addSample(timerDelay, taskDelay time.Duration) {
-	coreDelay := min(timerDelay, s.lateness)
-	s.lateness = timerDelay + taskDelay
+	coreDelay := min(timerDelay, s.timerDelay)
+	s.timerDelay = timerDelay
 	// The wait has displaced the samples of its time, without which the median would follow a growing delay seconds late.
 	count := min(1+int(coreDelay/TickInterval), delaySampleCount)
 	copy(s.samples[count:], s.samples[:])
@@ -124,7 +124,9 @@ func (n *Node) observeOverdueSample() {
 	const overdueTickCount = 3
 	s := &n.saturation
 	if s.tickCount++; s.tickCount >= overdueTickCount && s.sampledAt != 0 {
+		timerDelay := s.timerDelay // This sample has no timer.
 		n.ObserveQueueDelay(0, s.samples[0]+n.tickedAt-s.sampledAt-TickInterval)
+		s.timerDelay = timerDelay
 	}
 }
 
