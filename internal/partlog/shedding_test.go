@@ -302,3 +302,13 @@ func TestWriterWithoutSpareCPUTimeDropsAFailedStore(t *testing.T) {
 		}
 	}
 }
+
+// The members' queue delay makes each query of the writer last for over failureTimeout.
+func TestSaturatedMemberAdoptsTheChannelOfASilentWriter(t *testing.T) {
+	c := startLargeCluster(t, 3, 1)
+	c.runWithQueueDelay(ProgressTimeout, 5*SaturatedDelay)
+	silent, name := c.node(0), buildRequest(0).Channel
+	silent.isDown = true
+	c.runWithQueueDelay(HoldDownPeriod, 5*SaturatedDelay)
+	require.NotEqual(t, silent.self.Name, c.node(1).channelsByName[name].state.WriterName())
+}

@@ -135,7 +135,9 @@ func (t *takeover) advance() {
 	if t.timing.Query == 0 {
 		t.reason = t.findReason()
 	}
-	t.endStep(&t.timing.Query)
+	if t.endStep(&t.timing.Query); !t.isDistant() { // Queue delays can make every query last longer than the timeouts below.
+		age = min(age, t.node.readClock()-t.startedAt-t.timing.Query)
+	}
 	if c.writer == nil && c.state.HasWriter() && t.cause != CauseHandover && age < ProgressTimeout {
 		t.node.shedding.recoveredAt = t.node.readClock()
 	}

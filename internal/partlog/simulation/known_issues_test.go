@@ -47,7 +47,7 @@ func TestKnownIssuePausedWriterIsReplacedLateInACPUShortage(t *testing.T) {
 	t.Parallel()
 	w := startLoadedWorld(1, true)
 	w.setCPUShare(0.5)
-	w.runUntil(w.now + 3*time.Second)
+	w.runUntil(w.now + time.Second) // The announced delays are longest at the onset.
 	s, pausedAt := w.shows[0], w.now
 	writerName := s.state.WriterName()
 	w.findHost(writerName).process.processor.stalledUntil = w.now + time.Hour
