@@ -50,7 +50,8 @@ func (l *rateLimit) take(burstCount int, interval, now time.Duration) bool {
 // relocateChannels runs once per pingInterval.
 func (n *Node) relocateChannels() {
 	now, s := n.readClock(), &n.saturation
-	hasSuspensions := n.shedding.suspendedCount > 0 && now-n.shedding.firstSuspendedAt >= sheddingInterval
+	isResuming := n.shedding.resumedShare > minResumedShare && n.shedding.marginCount == 0 // The shortage may be over.
+	hasSuspensions := n.shedding.suspendedCount > 0 && now-n.shedding.firstSuspendedAt >= sheddingInterval && !isResuming
 	// The peers' reports must show whether they share the shortage.
 	isSaturated := n.isSaturated() && now-s.busySince >= sheddingInterval+s.delay
 	// Encoders choose their successors by chance, so a failover can give one survivor more channels than it can carry.
