@@ -53,6 +53,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Collapse](collapse.md) | Why did an overload sustain itself, and what is shed first? |
 | | [Steal](steal.md) | When is a slow origin worth a takeover? |
 | | [Order of an overload](overload-order.md) | What bounds the work for a channel that cannot be served? |
+| | [Shedding signal](shedding-signal.md) | What tells a shortage of CPU time from stalls? |
 | Delivery | [Fan-out tree](fanout-tree.md) | How does an edge find its parent, and know that it is current? |
 | | [Far edges](far-edges.md) | BBR or QUIC, and what does a narrow link shed? |
 | | [Cost of a channel in the tree](fanout-channel-cost.md) | What is sent per pair of nodes, and what per channel? |
