@@ -39,7 +39,7 @@ On a shared machine, with one run each and 33%, the first two rules took the fir
 | In the simulation, 40 seeds | Before | After |
 |---|--:|--:|
 | A shortage that moves every 3 s: takeovers per channel, mean and most | 0.99; 1.44 | 0.86; 1.10. Without the last rule 1.03; 1.54 |
-| Hosts that stall: seeds with over 9 takeovers in 30 s | 3 | STEALCOUNT |
+| Hosts that stall: seeds with over 9 takeovers in 30 s | 3 | 0 |
 | Mean time to replace a paused writer on such a host, 30 seeds | 1.4 s | 1.3 s |
 
 ## Costs
@@ -58,4 +58,7 @@ A brief shortage suspends more channels, because it cannot be told from a lastin
 
 - In the simulation, whose origins have one queue, the top channels still play only 70% of the first 4 s at a third. The delay grows by 2 s a second, so they are late before any rule that spares
   a burst of 250 ms can act. Only queues that are ordered by audience would end that, and Go's scheduler has no priorities.
+- One origin with a fifth of its need runs for 20 ms of each 400, and its queue is seconds long within a second. If it has not handed its channels over by then, they stop for 6 to 12 s.
+  On a shared machine, that happened in 4 of 7 runs of `starved-origin` or its second fault, and in 1 of 4 at `2752ce7f`; nearly all had a late load generator. The new signal may have made it
+  likelier: it reports such stops at their full length, and `relocateChannels` waits for that delay before it offers a channel. That was not tested.
 - Stalls [beyond their prediction](steal.md#what-remains) still move channels. Seed 6000010 of `TestStallsOfAllHostsMoveFewChannels` had six such takeovers, and six replacements of a store.

@@ -7,6 +7,6 @@
 **Cause.** Once a channel was suspended, each late timer counted as queue delay. A delay between 20 and 40 ms neither suspended nor resumed, however long it lasted. A saturation that stalls had caused also did not end
 when the origin caught up between them.
 
-**Fix.** [The signal](../shedding-signal.md) is the same with and without suspensions. STEALREAL
+**Fix.** [The signal](../shedding-signal.md) is the same with and without suspensions. All channels now resume within 5 s of the burst, in two runs of that case and one with stops of 120 in 200 ms.
 
 **Test.** `TestDelaysThatSuspendNoChannelKeepNoneSuspended`.

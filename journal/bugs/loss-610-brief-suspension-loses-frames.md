@@ -14,7 +14,8 @@ origins dropped 285 frames this way, and none on idle ones. That fits the 405, w
 | Five broadcasts wait for 3.5 s | 285 | 0 |
 | 300 channels have a third of their CPU time for 2.5 s | 6,340 | 0 |
 
-CPULIMIT
+`cpu-limit` does not gain, because its shortages last for 15 and 20 s. Its recorded viewers lost 10,704 frames, against 6,240 at `c96e14b9`, in one run each. The deal reach was 70.8% against 68.8%,
+and the longest interval between parts at half of the CPU time 2.9 s against 5.3.
 
 **Cost.** A resumed channel is up to 6 s late at first, and needs twice its CPU time until it has caught up.
 
