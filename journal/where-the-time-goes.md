@@ -173,3 +173,6 @@ It does show that an overloaded etcd does not recover.
   Their origins may have lost their leases: [without etcd and a store](../docs/reference/promises.md), a channel plays for only 6 s.
 
 What stands in the way is that each origin limits only its own requests, so 250 of them can still queue more than etcd completes within their timeout. Starts and deals then displace takeovers.
+
+**Question for the next run.** With [admission at etcd](etcd-admission.md), and control machines of the manual's 8 cores, do 20,000 channels start, and do they outlast a zone's loss?
+Only 250 origins give etcd that number of clients, leases and watchers, and sixty machines did not show the collapse.
