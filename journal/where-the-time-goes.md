@@ -157,6 +157,7 @@ Each has 300 viewers, and the ladder is 6 to 100 kbit/s.
 | `5f689d51` | 4,800 | 4; 25% | 94% | 17% | 66% | 60% | 3,884 |
 | `47853f7a` | 4,800 | 4; 18% | 95% | 34% | 71% | 78% | 1,087 |
 | `62cc75bc` | 20,000 | 7; 14% | **56%** | 21% | **2%** | **3%** | 254 |
+| `32c2feee`, control machines of 8 cores | 20,000 | 9; 27% | 77% | 15% | 49% | 44% | 1,408 |
 
 The first row's hosts were busier, so its distance from the others overstates the gain. The reports do not divide deal reach by channel.
 
@@ -176,3 +177,12 @@ What stands in the way is that each origin limits only its own requests, so 250 
 
 **Question for the next run.** With [admission at etcd](etcd-admission.md), and control machines of the manual's 8 cores, do 20,000 channels start, and do they outlast a zone's loss?
 Only 250 origins give etcd that number of clients, leases and watchers, and sixty machines did not show the collapse.
+
+**Answer** (the last row; one invalid run, with 26% of the viewers on late load generators). etcd holds. The run cannot say how much of that is the code's gain, and how much the five further cores': control nodes used 2 to 3.
+
+- All 20,000 channels started, and one of about 27,000 state writes failed after the loss. A write then took up to 100 ms at the median, and 500 ms at the 99th percentile until the zone returned.
+- The media machines are the limit. Their two cores for nodes are full: 41% of a machine's time is the kernel's, 28% the programs', 9% stolen and 20% idle, mostly on the viewers' core.
+- **Suspending a channel saves little.** From 16 to 50 s, 9,400 channels were suspended on average, and commits fell by 42%, but an origin used 0.43 cores, against 0.44 with 900 suspended and no viewer. It had to serve relays meanwhile.
+  Commits took 50 ms at the median and 1 s at the 99th percentile, so watched channels were late too, and some were suspended. After the loss, 14,000 to 17,000 were.
+- A takeover after the loss took 1 to 3 s at the median, mostly in origins' queues: its writes took 0.1 s each.
+- Fourteen machines gave up on a channel that was suspended as it started, nine of them on one origin.
