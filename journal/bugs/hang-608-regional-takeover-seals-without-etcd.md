@@ -15,7 +15,10 @@ overlaps the encoder's timeout. An intent would have begun only after that.
 | Outage of a handover to another region | 880 ms | 660 ms |
 | Outage after the loss of a region | 2.06 s | 2.06 s |
 
-**Cost.** By reading, a writer that falls silent together with etcd's leader is replaced one read later, because the read and the write both follow the election. That case already missed its target of 1.5 s.
+**Cost.** In one run of `regions.yaml` on four cores, which a late load generator made invalid, the worst of three paused writers put 1.13 s between parts. The target is 1 s, and an earlier run had 0.92.
+Killed writers and zones had 0.52 s. Reading continuously, and accepting a read from shortly before the silence, would remove that cost for more reads and a window of about 0.5 s. It was not built.
+
+By reading, a writer that falls silent together with etcd's leader is replaced one read later, because the read and the write both follow the election. That case already missed its target of 1.5 s.
 
 **Remains.** A writer that refuses connections is still sealed on an answer of up to 2 s ago, because a firewall looks like an exit, and nothing precedes a kill that the read could overlap. We tried the read there for the case in which
 not every member has seen the refusal: a killed writer's takeover then took 620 ms, against a limit of 400. `TestKnownIssueFirewallJustAfterEtcdFailsStopsAChannelWithRegions` shows it.
