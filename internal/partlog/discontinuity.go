@@ -29,11 +29,11 @@ func (s State) findDiscontinuityLimit() uint64 {
 
 // selectFirstDiscontinuityCount returns the FirstDiscontinuityCount of the next timeline, which starts at firstSequence, and
 // whether the numbers start again.
-func (s State) selectFirstDiscontinuityCount(channelID, firstSequence uint64) (count uint64, isRestarted bool) {
+func (s State) selectFirstDiscontinuityCount(firstSequence uint64) (count uint64, isRestarted bool) {
 	count = s.findDiscontinuityLimit()
-	// Players may still have the previous playlist, and those of a deleted channel may not have seen its end. Its successor
-	// may have the same ID, and then follows a release that came before the end's retention was over.
-	if s.HasWriter() || s.Phase == PhaseReleased || s.ChannelID != 0 && s.ChannelID != channelID {
+	// A player that was refused or offline has not seen the previous timeline's end, however long ago that was. Only the floor
+	// shows that a name without a state may have had one.
+	if s.ChannelID != 0 || s.SequenceLimit != 0 {
 		count++
 	}
 	if isRestarted = !s.IsOpen() && count > maxInheritedDiscontinuityCount; isRestarted {

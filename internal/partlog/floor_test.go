@@ -120,3 +120,17 @@ func TestRestoredChannelGetsANewStreamUnderAnExistingState(t *testing.T) {
 	require.Equal(t, other.Timeline.GetStreamID(), continued.Timeline.GetStreamID())
 	require.NotEqual(t, original.Timeline.GetStreamID(), continued.release(nil, "").startTimeline(1, 3, sequenceEpoch).Timeline.GetStreamID())
 }
+
+func TestNextBroadcastHasAHigherDiscontinuityCountHoweverLateItStarts(t *testing.T) {
+	live := State{}.startTimeline(1, 1, sequenceEpoch.AddDate(1, 0, 0)).openGeneration([]Member{{Name: "a"}, {Name: "b"}}, "", nil)
+	for count := range uint64(4) {
+		end := &media.Header{Kind: media.KindEnd, Index: 9, Position: media.Position{Sequence: live.FirstSequence + 9}, DiscontinuityCount: count}
+		expired := live.closeAt(end, nil).changeBroadcast(playlistsUnlisted{}).release(end, "")
+		require.Equal(t, PhaseExpired, expired.Phase)
+		for name, previous := range map[string]State{"expired": expired, "reclaimed": MergeIntoFloor(State{}, expired)} {
+			next := previous.startTimeline(1, 2, sequenceEpoch.AddDate(1, 0, 1))
+			require.Greater(t, next.FirstDiscontinuityCount, count, name)
+			require.False(t, (&media.Header{DiscontinuityCount: next.FirstDiscontinuityCount}).FollowsLostTimeline(), name)
+		}
+	}
+}

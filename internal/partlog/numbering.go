@@ -56,7 +56,7 @@ func (s State) startNumbering(channelID uint64, random uint64, wallTime time.Tim
 	}
 	next := Numbering{Epoch: s.Epoch, RestoredEpoch: s.RestoredEpoch, ChannelFirstSequence: s.ChannelFirstSequence, ShortReserveEnd: s.ShortReserveEnd}
 	next.FirstSequence = max(highestSequence+1, s.RestoredSequenceLimit+1, countSecondsSinceEpoch(wallTime))
-	count, isRestarted := s.selectFirstDiscontinuityCount(channelID, next.FirstSequence)
+	count, isRestarted := s.selectFirstDiscontinuityCount(next.FirstSequence)
 	next.FirstDiscontinuityCount, next.KnownDiscontinuityCount, next.DiscontinuityLimit = count, count, count+discontinuityLimitReserve
 	if channelID != s.ChannelID {
 		next.Epoch = max(next.Epoch, s.RestoredEpoch)
