@@ -54,6 +54,8 @@ type Member struct {
 	clientServer atomic.Pointer[grpc.Server]
 	// raftCaller is the address of a member that has sent a Raft request while etcd was not running.
 	raftCaller atomic.Pointer[string]
+	// hasMemberWithoutLeaseExpiry reports that a member has lately answered without peerStatus.ExpiresLeases.
+	hasMemberWithoutLeaseExpiry atomic.Bool
 	// soleMemberRequests restarts etcd as the only member.
 	soleMemberRequests chan struct{}
 }
@@ -147,7 +149,7 @@ func (m *Member) Run(ctx context.Context, onJoined func()) error {
 
 // startServer starts etcd behind the listener of servePeers.
 func (m *Member) startServer(config Config) (*embed.Etcd, error) {
-	config.RaftListen, config.Interceptors = "", append(slices.Clip(config.Interceptors), grpc.ChainUnaryInterceptor(m.failOnLeaderChange), grpc.ChainStreamInterceptor(m.interceptRenewals))
+	config.RaftListen, config.Interceptors = "", append(slices.Clip(config.Interceptors), grpc.ChainUnaryInterceptor(m.failOnLeaderChange, m.extendLeases), grpc.ChainStreamInterceptor(m.interceptRenewals))
 	config.hasRegions = m.client.PrefersNearestMember
 	config.onServe = func(server *grpc.Server) {
 		m.witnesses.register(server)
@@ -192,6 +194,7 @@ func (m *Member) superviseServer(ctx context.Context, server *embed.Etcd, onJoin
 	// etcd closes its store only after the goroutines of GoAttach have returned.
 	running.GoAttach(func() { failure <- m.monitorCluster(ctx, running) })
 	running.GoAttach(func() { m.maintainWitnesses(ctx, running) })
+	running.GoAttach(func() { expireLeases(ctx, running, func() bool { return running.Leader() == running.MemberID() }) })
 	go func() {
 		if m.waitUntilVoting(ctx, running) {
 			hasVoted.Store(true)
@@ -243,6 +246,7 @@ func (m *Member) monitorCluster(ctx context.Context, running *runningMember) err
 			return errWithdrawn
 		}
 		statuses := m.queryPeers(ctx, m.config.Members, 0)
+		m.hasMemberWithoutLeaseExpiry.Store(slices.ContainsFunc(statuses, func(status peerStatus) bool { return status.err == nil && !status.ExpiresLeases }))
 		running.isPlanningDelegated.Store(slices.ContainsFunc(statuses, func(status peerStatus) bool {
 			return status.IsUnheardLeader && status.ClusterID == uint64(running.Cluster().ID())
 		}))

@@ -60,7 +60,7 @@ func (m *Member) serveStatus(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	status.Machine = m.config.Machine
+	status.Machine, status.ExpiresLeases = m.config.Machine, true
 	_ = json.NewEncoder(writer).Encode(status)
 }
 

@@ -42,6 +42,8 @@ type peerStatus struct {
 	IsPopulated bool                 `json:"populated,omitempty"`
 	// IsUnheardLeader reports that the member leads, and lacks the origins' reports, which go only to the addresses that they have started with.
 	IsUnheardLeader bool `json:"unheard_leader,omitempty"`
+	// ExpiresLeases reports a release that runs expireLeases.
+	ExpiresLeases bool `json:"expires_leases,omitempty"`
 
 	address string
 	err     error

@@ -1,0 +1,26 @@
+# PROMISE-609: A leader that resumes from a pause revokes the leases of healthy nodes
+
+**Found by** an independent check of clients' records.
+
+**Symptom.** Just after etcd's leader resumed from a pause of 8 s, 5 or 6 of 6 healthy origins and edges lost their registrations, in 2 of 6 runs of nine pauses. The fifth release did so in 3 of 4.
+With one control node, it happens at each such pause.
+
+**Cause.** etcd expires leases by the leader's clock, which runs during a pause. It checks the leadership before it revokes, but skips that check if Raft has ticked within 150 ms, as it has just after
+the resume. A replaced leader then forwards the revocations to its successor. One that is still the leader revokes leases that nobody could renew.
+
+| Option | Result, by reading |
+|---|---|
+| Make etcd always check its leadership | It has no such setting, each renewal would wait for a read, and a leader that stays one still revokes. |
+| Drop forwarded revocations from Raft's connections | It must parse every message, and also misses a leader that stays one. |
+| Take a new lease in each term | Every node would write, and every watch fire, during each failover. |
+| Count the time outside etcd | Chosen. |
+
+**Fix** (`internal/cluster/metadata/etcdserver/lease_expiry.go`). A member adds 10 minutes to each lease that it grants. Twice a second the leader confirms its quorum, and looks for leases that are over 2 s old.
+It revokes one at the ninth such check in succession. A dead node is thus removed after 6 to 6.5 s, as before, and a pause counts as one check.
+
+**Cost.** Two linearizable reads a second at the leader. After a pause, a dead node stays registered for 4 s more.
+
+**Limits.** A pause of over 10 minutes still revokes all leases. While a member of an earlier release answers, new leases are not extended, because it could become the leader.
+If one becomes the leader after a rollback, a node that dies with an extended lease stays registered for up to 10 minutes, or until it restarts. No failover waits for that.
+
+**Tests.** `TestPausedLeaderRevokesOnlyTheLeasesOfLostNodes`, `TestLeaseExpiresOnlyWhileItsLeaderRuns` and `TestClientsSeeTheTTLThatTheyAskedFor`.
