@@ -91,6 +91,7 @@ type pauseBacklog struct {
 	// videoTime and videoDuration describe the first video track in the same way.
 	videoTime, videoDuration int64
 	hasAudio, hasVideo       bool
+	videoArrivalTime         time.Time
 	// firstLead is that of the first leadWindow of video, and keptLead that of reads.
 	firstLead, keptLead audioLead
 }
@@ -108,8 +109,9 @@ func (l *audioLead) addSample(ticks int64) {
 }
 
 type backlogRead struct {
-	frames   []media.Frame
-	hasAudio bool
+	frames      []media.Frame
+	hasAudio    bool
+	arrivalTime time.Time
 	// audioDuration and videoDuration are those of the backlog up to the end of this read.
 	audioDuration, videoDuration int64
 	// dueTime is zero, or the latest time at which the read would have arrived without a backlog.
@@ -125,13 +127,14 @@ func (b *pauseBacklog) addFrames(frames []media.Frame, now time.Time) (isDrained
 	} else if b.size > maxLeadInSize {
 		b.reads, b.size = nil, 0
 	}
-	var read backlogRead
+	read := backlogRead{arrivalTime: now}
 	for _, frame := range frames {
 		frame.Data = slices.Clone(frame.Data) // The slice would keep a whole read alive.
 		read.frames, b.size = append(read.frames, frame), b.size+max(len(frame.Data), frameOverhead)
 		switch frame.Track {
 		case 0:
 			b.recordGain(&b.videoOriginTime, frame.DecodeTime, now)
+			b.videoArrivalTime = now
 			b.videoTime, b.videoDuration = frame.DecodeTime, b.videoDuration+measureStep(b.videoTime, frame.DecodeTime)
 			if b.hasVideo = true; b.hasAudio {
 				b.keptLead.addSample(b.audioTime - b.videoTime)
@@ -183,9 +186,15 @@ func (b *pauseBacklog) listReads(now time.Time) []backlogRead {
 	if len(b.reads) > 0 && b.audioDuration-b.reads[0].audioDuration-(b.videoDuration-b.reads[0].videoDuration) > minVideoPause {
 		return b.reads
 	}
-	var frames []media.Frame
+	// The reads after the newest picture keep their arrival times, because a pause may have started there.
+	reads := make([]backlogRead, 1)
 	for _, read := range b.reads {
-		frames = append(frames, read.frames...)
+		if read.arrivalTime.After(b.videoArrivalTime) {
+			read.dueTime, reads[0].dueTime = read.arrivalTime, b.videoArrivalTime
+			reads = append(reads, read)
+		} else {
+			reads[0].frames = append(reads[0].frames, read.frames...)
+		}
 	}
-	return []backlogRead{{frames: frames}}
+	return reads
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"encoding/binary"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -80,66 +81,92 @@ func (s *scheduledSource) addFrame(track int, header string, elapsed time.Durati
 	s.frames = append(s.frames, media.Frame{Track: track, DecodeTime: media.DurationToTicks(elapsed), IsKeyframe: header[0] == 0x65, Data: data, CaptureTime: arrivalTime})
 }
 
+const pictureInterval, audioInterval = 40 * time.Millisecond, 1024 * time.Second / 48000
+
+// videoPauseCase is a stream that connects to a paused node, and whose video pauses. Its backlog drains at speed times real time.
+type videoPauseCase struct {
+	nodePause, keyframeInterval, pauseStart, pauseDuration, speed, videoOrigin, audioPacketDuration time.Duration
+	standsStill                                                                                     bool
+}
+
+// checkTimes must run on a fake clock.
+func (c videoPauseCase) checkTimes(t require.TestingT) {
+	const streamDuration = 36 * time.Second
+	startTime, source := time.Now(), &scheduledSource{}
+	calculateArrivalTime := func(elapsed time.Duration) time.Time { return startTime.Add(max(elapsed, c.nodePause+elapsed/c.speed)) }
+	for videoTime := time.Duration(0); videoTime+c.pauseDuration < streamDuration; videoTime += pictureInterval {
+		header, elapsed := "\x41\x9a", videoTime
+		if videoTime%c.keyframeInterval == 0 {
+			header = "\x65\x88"
+		}
+		if videoTime >= c.pauseStart {
+			elapsed += c.pauseDuration
+		}
+		source.addFrame(0, header, elapsed, calculateArrivalTime(elapsed))
+		source.frames[len(source.frames)-1].DecodeTime = media.DurationToTicks(c.videoOrigin + map[bool]time.Duration{true: videoTime, false: elapsed}[c.standsStill])
+	}
+	for elapsed := time.Duration(0); elapsed < streamDuration; elapsed += audioInterval {
+		source.addFrame(media.AudioTrack, "audio", elapsed, calculateArrivalTime(elapsed.Truncate(c.audioPacketDuration)+c.audioPacketDuration))
+	}
+	slices.SortStableFunc(source.frames, func(a, b media.Frame) int { return a.CaptureTime.Compare(b.CaptureTime) })
+	h := &host{
+		source: source, startTime: startTime.Add(c.nodePause), backlog: backlogReader{liveTime: startTime, pauses: &pauseMonitor{sampleTime: startTime}},
+		getSettings: func() metadata.ChannelSettings { return metadata.ChannelSettings{} },
+	}
+	time.Sleep(c.nodePause)
+	var shifts, audioTimes, dateErrors []time.Duration
+	for frames, err := h.readSource(); err == nil; frames, err = h.readSource() {
+		for _, frame := range slices.DeleteFunc(frames, func(frame media.Frame) bool { return frame.IsPause }) {
+			elapsed := time.Duration(binary.BigEndian.Uint64(frame.Data[len(frame.Data)-8:]))
+			if shifts = append(shifts, media.TicksToDuration(frame.DecodeTime)-elapsed); frame.Track == media.AudioTrack {
+				audioTimes = append(audioTimes, elapsed)
+			} else {
+				dateErrors = append(dateErrors, frame.CaptureTime.Sub(startTime)+media.AssumedSourceDelay-elapsed)
+			}
+		}
+	}
+	if c.videoOrigin != 0 || c.standsStill {
+		// Only arrivals relate the tracks, and the last frames show how well they are synchronized.
+		shifts = shifts[len(shifts)-20:]
+		require.Less(t, slices.Max(shifts)-slices.Min(shifts), c.audioPacketDuration+2*pictureInterval+media.TicksToDuration(classifier.MaxJitter))
+		return
+	}
+	require.Less(t, slices.Max(shifts)-slices.Min(shifts), time.Millisecond, "range of the timestamps' shifts")
+	require.Equal(t, int((streamDuration-audioTimes[0])/audioInterval)+1, len(audioTimes), "count of audio frames")
+	require.LessOrEqual(t, slices.Max(dateErrors), 500*time.Millisecond+c.audioPacketDuration, "largest error of a date")
+	require.Greater(t, slices.Min(dateErrors), -time.Millisecond, "a date is too old")
+	require.Less(t, dateErrors[len(dateErrors)-1], time.Millisecond, "error of the last date")
+}
+
 func TestVideoPauseInABacklogKeepsTheTimesOfBothTracks(t *testing.T) {
-	const pictureInterval, audioInterval, streamDuration = 40 * time.Millisecond, 1024 * time.Second / 48000, 36 * time.Second
 	rapid.Check(t, func(t *rapid.T) {
 		drawDuration := func(name string, minCount, maxCount int) time.Duration {
 			return time.Duration(rapid.IntRange(minCount, maxCount).Draw(t, name)) * pictureInterval
 		}
-		nodePause, keyframeInterval := drawDuration("nodePause", 25, 425), drawDuration("keyframeInterval", 25, 200)
-		pauseStart, pauseDuration := drawDuration("pauseStart", 1, 100), drawDuration("pauseDuration", 0, 500)
-		speed := time.Duration(rapid.SampledFrom([]int{3, 30, 1000}).Draw(t, "speed"))
-		videoOrigin := rapid.SampledFrom([]time.Duration{0, -time.Hour, time.Hour}).Draw(t, "videoOrigin")
+		var c videoPauseCase
+		c.nodePause, c.keyframeInterval = drawDuration("nodePause", 25, 425), drawDuration("keyframeInterval", 25, 200)
+		c.pauseStart, c.pauseDuration = drawDuration("pauseStart", 1, 100), drawDuration("pauseDuration", 0, 500)
+		c.speed = time.Duration(rapid.SampledFrom([]int{3, 30, 1000}).Draw(t, "speed"))
+		c.videoOrigin = rapid.SampledFrom([]time.Duration{0, -time.Hour, time.Hour}).Draw(t, "videoOrigin")
 		// Timestamps that stand still for a shorter time are believed.
-		standsStill := rapid.Bool().Draw(t, "standsStill") && pauseDuration > 1500*time.Millisecond
-		audioPacketDuration := time.Duration(rapid.IntRange(1, 8).Draw(t, "audioPacketFrameCount")) * audioInterval
-		rapid.SyncTest(t, func(t *rapid.T) {
-			startTime, source := time.Now(), &scheduledSource{}
-			calculateArrivalTime := func(elapsed time.Duration) time.Time { return startTime.Add(max(elapsed, nodePause+elapsed/speed)) }
-			for videoTime := time.Duration(0); videoTime+pauseDuration < streamDuration; videoTime += pictureInterval {
-				header, elapsed := "\x41\x9a", videoTime
-				if videoTime%keyframeInterval == 0 {
-					header = "\x65\x88"
-				}
-				if videoTime >= pauseStart {
-					elapsed += pauseDuration
-				}
-				source.addFrame(0, header, elapsed, calculateArrivalTime(elapsed))
-				source.frames[len(source.frames)-1].DecodeTime = media.DurationToTicks(videoOrigin + map[bool]time.Duration{true: videoTime, false: elapsed}[standsStill])
-			}
-			for elapsed := time.Duration(0); elapsed < streamDuration; elapsed += audioInterval {
-				source.addFrame(media.AudioTrack, "audio", elapsed, calculateArrivalTime(elapsed.Truncate(audioPacketDuration)+audioPacketDuration))
-			}
-			slices.SortStableFunc(source.frames, func(a, b media.Frame) int { return a.CaptureTime.Compare(b.CaptureTime) })
-			h := &host{
-				source: source, startTime: startTime.Add(nodePause), backlog: backlogReader{liveTime: startTime, pauses: &pauseMonitor{sampleTime: startTime}},
-				getSettings: func() metadata.ChannelSettings { return metadata.ChannelSettings{} },
-			}
-			time.Sleep(nodePause)
-			var shifts, audioTimes, dateErrors []time.Duration
-			for frames, err := h.readSource(); err == nil; frames, err = h.readSource() {
-				for _, frame := range slices.DeleteFunc(frames, func(frame media.Frame) bool { return frame.IsPause }) {
-					elapsed := time.Duration(binary.BigEndian.Uint64(frame.Data[len(frame.Data)-8:]))
-					if shifts = append(shifts, media.TicksToDuration(frame.DecodeTime)-elapsed); frame.Track == media.AudioTrack {
-						audioTimes = append(audioTimes, elapsed)
-					} else {
-						dateErrors = append(dateErrors, frame.CaptureTime.Sub(startTime)+media.AssumedSourceDelay-elapsed)
-					}
-				}
-			}
-			if videoOrigin != 0 || standsStill {
-				// Only arrivals relate the tracks, and the last frames show how well they are synchronized.
-				shifts = shifts[len(shifts)-20:]
-				require.Less(t, slices.Max(shifts)-slices.Min(shifts), audioPacketDuration+2*pictureInterval+media.TicksToDuration(classifier.MaxJitter))
-				return
-			}
-			require.Less(t, slices.Max(shifts)-slices.Min(shifts), time.Millisecond, "range of the timestamps' shifts")
-			require.Equal(t, int((streamDuration-audioTimes[0])/audioInterval)+1, len(audioTimes), "count of audio frames")
-			require.LessOrEqual(t, slices.Max(dateErrors), 500*time.Millisecond+audioPacketDuration, "largest error of a date")
-			require.Greater(t, slices.Min(dateErrors), -time.Millisecond, "a date is too old")
-			require.Less(t, dateErrors[len(dateErrors)-1], time.Millisecond, "error of the last date")
-		})
+		c.standsStill = rapid.Bool().Draw(t, "standsStill") && c.pauseDuration > 1500*time.Millisecond
+		c.audioPacketDuration = time.Duration(rapid.IntRange(1, 8).Draw(t, "audioPacketFrameCount")) * audioInterval
+		rapid.SyncTest(t, func(t *rapid.T) { c.checkTimes(t) })
 	})
+}
+
+func TestVideoPauseAtTheEndOfABacklogKeepsTheTimesOfBothTracks(t *testing.T) {
+	c := videoPauseCase{
+		nodePause: 52 * pictureInterval, keyframeInterval: 26 * pictureInterval, pauseDuration: 66 * pictureInterval,
+		speed: 3, videoOrigin: -time.Hour, standsStill: true,
+	}
+	for c.pauseStart = 76 * pictureInterval; c.pauseStart <= 84*pictureInterval; c.pauseStart += pictureInterval {
+		for _, c.audioPacketDuration = range []time.Duration{audioInterval, 6 * audioInterval} {
+			t.Run(fmt.Sprint(c.pauseStart, "/", c.audioPacketDuration), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { c.checkTimes(t) })
+			})
+		}
+	}
 }
 
 func TestBurstOfAudioInABacklogIsNoVideoPause(t *testing.T) {

@@ -33,3 +33,17 @@ An independent test of the fix found two regressions:
 **Fix of the open cases.** The classifier outputs pauses on the backlog's own times, so their length no longer matters. A pause is now found by the tracks' durations, which need no
 common origin. If the timestamps stood still before the last keyframe, the evidence is discarded with the backlog, so the growth of the audio's lead is added to the video's timestamps.
 The property test now draws both, and found four more causes: audio that was aligned with a picture that had waited, a lead that was learned from late video, audio that was counted per read, and a backlog that counted as an MP4 fragment.
+
+## A pause that starts as the backlog ends
+
+**Found by** a fresh seed of the property test, 14853374154586604245.
+
+**How it showed.** Audio stayed 430 to 480 ms out of sync, if the two tracks had different time origins.
+
+**Cause.** A pause of under 500 ms at the backlog's end left it one read. The classifier relates such tracks by their arrivals, so it aligned the newest audio with the last picture before the pause.
+
+**Fix.** The reads after the newest picture stay separate and keep their real arrival times, and the rest gets that picture's. Nothing is estimated, so a burst of audio still moves no date.
+
+**Rejected.** A lower `minVideoPause` would take bursts of audio for pauses again.
+
+**Test.** `TestVideoPauseAtTheEndOfABacklogKeepsTheTimesOfBothTracks`. Of 4,000 random cases whose pause starts near the backlog's end, 5 failed before the fix, and none after it.
