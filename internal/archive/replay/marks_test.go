@@ -71,3 +71,24 @@ func TestFinalPlaylistMarksAGapThatHasNoNumber(t *testing.T) {
 	require.Contains(t, f.fetchBody("144p.m3u8"), "144p/1-45000.m4s\n#EXT-X-GAP\n#EXTINF:0.5,\n144p/gap-1-45000.m4s\n#EXTINF:1,\n144p/2.m4s\n")
 	require.NotEmpty(t, f.fetchBody("144p/gap-1-45000.m4s"))
 }
+
+func TestPlaylistKeepsItsLastGapsWhenTheShowEndsWithoutItsHost(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(3, true)
+	for range 5 {
+		log.appendGap()
+	}
+	log.appendEnd()
+	all := archivetest.SplitIntoSegments(log.records)
+	growing, ended := startFixtureWithBatches(t, all[:8]), startFixtureWithBatches(t, all)
+	for _, userAgent := range []string{"Mozilla/5.0", "Lavf/59.27.100", "ExoPlayerLib/2.19.1"} {
+		name, _ := growing.fetchVariant(userAgent)
+		listed, final := growing.fetchBody(name), ended.fetchBody(name)
+		require.Greater(t, strings.Count(listed, "#EXTINF"), 3, "the absence must have been listed")
+		_, entries, _ := strings.Cut(listed, "#EXT-X-MAP")
+		require.Contains(t, final, "#EXT-X-MAP"+entries, userAgent)
+		require.Contains(t, final, "#EXT-X-ENDLIST\n")
+		laterName, _ := ended.fetchVariant(userAgent)
+		require.Equal(t, 3, strings.Count(ended.fetchBody(laterName), "#EXTINF"), "a later player must not get the absence")
+	}
+}

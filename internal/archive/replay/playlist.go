@@ -99,10 +99,10 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 		firstPlayedNumber := listed.endNumber // The host's absences from this number on are gray media.
 		if request.playsGaps {
 			firstPlayedNumber = listed.firstNumber
-		} else if listed.isFinal {
+		} else if isRenumbered {
 			mediaEnd, err := trimFinalGaps(ctx, recording, listed.firstNumber, listed.endNumber)
 			endNumber := mediaEnd
-			if err == nil && isRenumbered && !request.isInBand { // ffmpeg gets no captions.
+			if err == nil && !request.isInBand { // ffmpeg gets no captions.
 				endNumber, err = s.findCaptionEnd(ctx, recording, mediaEnd, listed.endNumber)
 			}
 			if err != nil {
