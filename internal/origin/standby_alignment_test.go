@@ -19,6 +19,20 @@ import (
 	"vaselka/internal/transport/wait"
 )
 
+// connectDatedHost starts the session of an ingest node, whose first frame arrives firstLatency after showStartTime.
+func (c *channel) connectDatedHost(isBackup bool, showStartTime time.Time, firstLatency time.Duration) *liveHost {
+	h := &liveHost{host: &host{t: c.t, session: encoder.NewSession(c.name, rand.Uint64()|1, showStartTime)}}
+	config := native.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.Format(), SessionID: h.session.ID, IsBackup: isBackup, HasDates: true}
+	config.Format.Video, config.PeerDialer = config.Format.Video[:1], memnet.NewDialer(c.cluster.etcd.TLSConfig)
+	config.ListOrigins = c.cluster.listOrigins
+	time.Sleep(time.Until(showStartTime.Add(firstLatency))) // An ingest node starts a session with its first frame.
+	var err error
+	h.Publisher, err = native.NewPublisher(config)
+	require.NoError(c.t, err)
+	c.t.Cleanup(h.Abort)
+	return h
+}
+
 // startClocklessHost publishes as an ingest node does that gets each frame latency after its capture, and takes that for estimatedDelay.
 func (c *channel) startClocklessHost(isBackup bool, firstHash uint32, showStartTime time.Time, latency, estimatedDelay time.Duration) *liveHost {
 	return c.startQueuedHost(isBackup, firstHash, showStartTime, func(time.Duration) time.Duration { return latency }, estimatedDelay)
@@ -28,15 +42,7 @@ func (c *channel) startClocklessHost(isBackup bool, firstHash uint32, showStartT
 func (c *channel) startQueuedHost(isBackup bool, firstHash uint32, showStartTime time.Time, getLatency func(time.Duration) time.Duration, estimatedDelay time.Duration,
 	signatureEdits ...func(*native.Signature),
 ) *liveHost {
-	h := &liveHost{host: &host{t: c.t, session: encoder.NewSession(c.name, rand.Uint64()|1, showStartTime)}}
-	config := native.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.Format(), SessionID: h.session.ID, IsBackup: isBackup, HasDates: true}
-	config.Format.Video, config.PeerDialer = config.Format.Video[:1], memnet.NewDialer(c.cluster.etcd.TLSConfig)
-	config.ListOrigins = c.cluster.listOrigins
-	time.Sleep(time.Until(showStartTime.Add(getLatency(0)))) // An ingest node starts a session with its first frame.
-	var err error
-	h.Publisher, err = native.NewPublisher(config)
-	require.NoError(c.t, err)
-	c.t.Cleanup(h.Abort)
+	h := c.connectDatedHost(isBackup, showStartTime, getLatency(0))
 	delay := media.SourceDelay{Duration: estimatedDelay}
 	h.SetSourceDelay(delay)
 	metadatatest.RunInBackground(c.t, func(ctx context.Context) {
@@ -203,6 +209,36 @@ func TestKnownIssueSwitchBetweenUnrelatedEncodersRepeatsFrames(t *testing.T) {
 	})
 	require.Positive(t, repeatedCount, "MEDIA-602 has disappeared")
 	t.Skipf("MEDIA-602: the switch repeats %d frames", repeatedCount)
+}
+
+func TestKnownIssueRecordingThatFollowsALiveEncoderGetsItsLookahead(t *testing.T) {
+	t.Parallel()
+	const lookahead, delay = 800 * time.Millisecond, media.AssumedSourceDelay
+	memnet.RunTest(t, func(t *testing.T) {
+		channel, startTime := startCluster(t).createChannel(t), time.Now()
+		declareLookahead := func(signature *native.Signature) { signature.Lookahead = lookahead }
+		primary := channel.startQueuedHost(false, 0, startTime, func(time.Duration) time.Duration { return delay + lookahead }, delay+lookahead, declareLookahead)
+		backup := channel.startQueuedHost(true, 1<<20, startTime, func(time.Duration) time.Duration { return delay }, delay, declareLookahead)
+		time.Sleep(3 * time.Second)
+		primary.Abort()
+		backup.waitUntilOnAir()
+		time.Sleep(2 * time.Second)
+		records := channel.listRecords()
+		require.InDelta(t, delay+lookahead, records[len(records)-1].SourceDelay, float64(50*time.Millisecond), "MEDIA-603 has disappeared")
+	})
+	t.Skipf("expected failure of MEDIA-603: the recording's dates are %v too early", lookahead)
+}
+
+func TestKnownIssueUndeclaredDelayMakesDatesTooRecent(t *testing.T) {
+	t.Parallel()
+	const undeclaredDelay = 1500 * time.Millisecond
+	memnet.RunTest(t, func(t *testing.T) {
+		channel, startTime := startCluster(t).createChannel(t), time.Now()
+		channel.startClocklessHost(false, 0, startTime, media.AssumedSourceDelay+undeclaredDelay, media.AssumedSourceDelay).waitUntilOnAir()
+		dateError := channel.listRecords()[0].CaptureDate.Sub(channel.listFrames()[0].CaptureTime)
+		require.InDelta(t, undeclaredDelay, dateError, float64(50*time.Millisecond), "MEDIA-603 has disappeared")
+	})
+	t.Skipf("expected failure of MEDIA-603: dates are %v too recent", undeclaredDelay)
 }
 
 func (c *cluster) listOrigins() (origins []topology.Node) {

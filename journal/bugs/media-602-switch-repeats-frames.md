@@ -66,3 +66,15 @@ A recording that follows OBS gets OBS's delay. So does any backup at an ingest n
 Two encoders that each play one audio file from their own start still get the difference of their starts as a lag.
 
 **Tests.** `TestFingerprintsDependOnlyOnTheAudio`, `TestLagWithoutSharedFramesIsTheOmittedLookahead`, `TestSwitchToAnIngestNodeWithoutSignaturesRepeatsNoFrame`.
+
+## Why the dates of MEDIA-603 stay wrong
+
+Each case has a twin in which the nodes receive the same bytes at the same times, and the other answer is right. Only an encoder's clock or the channel's source delay tells them apart.
+
+| Case | Twin |
+|---|---|
+| A recording follows OBS, and declares an x264 lookahead | A live x264 encoder that does not name itself. Ignoring its lookahead repeated 19 frames, as above. |
+| Two encoders play one audio file, and the second starts 2 s later | One encoder whose second path is 2 s longer |
+| An encoder has 1.5 s of undeclared delay | An encoder without it, whose scene happens 1.5 s later |
+
+`TestKnownIssueRecordingThatFollowsALiveEncoderGetsItsLookahead` and `TestKnownIssueUndeclaredDelayMakesDatesTooRecent` show the first and the last.
