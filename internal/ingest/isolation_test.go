@@ -161,3 +161,23 @@ func TestSilenceCountsOnlyAgainstTheOriginsThatWereProbed(t *testing.T) {
 		})
 	}
 }
+
+// The monitor gets the same answers as in the case "cut off from the cluster", in which it must release its hosts.
+func TestKnownIssueSilenceOfTheWholeClusterDisconnectsHosts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		waitForTimeout := func(ctx context.Context, _ topology.Node) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		var server Server
+		server.isolation.listOrigins = func() []topology.Node { return []topology.Node{{Zone: "0"}, {Zone: "1"}} }
+		server.isolation.dialOrigin = waitForTimeout
+		server.isolation.isOriginRunning = func(ctx context.Context, origin topology.Node) (bool, error) {
+			return false, waitForTimeout(ctx, origin)
+		}
+		go server.isolation.run(t.Context(), func(bool) {})
+		<-time.After(4100 * time.Millisecond)
+		require.ErrorIs(t, server.CheckIsolation(), errIsolated, "HANG-608 has disappeared")
+	})
+	t.Skip("expected failure of HANG-608: the node disconnects its hosts, although no other node could serve them")
+}

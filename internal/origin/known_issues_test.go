@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/origin/native"
 	"vaselka/internal/transport/memnet"
 )
 
@@ -24,4 +25,26 @@ func TestKnownIssueFirstBidThroughAFarControlNodeIsOvertaken(t *testing.T) {
 		require.Equal(t, [][]int{{2}}, channel.listPrices())
 	})
 	t.Skip("expected failure of STATE-601: the earlier bid is refused")
+}
+
+// The reconnected encoder sends what a host sends who starts it for the next show.
+func TestKnownIssueEncoderThatReconnectsAfterAnEndStartsAShow(t *testing.T) {
+	runRedundantShow(t, func(t *testing.T, channel *channel, primary, _ *liveHost) {
+		require.NoError(t, primary.End(t.Context()))
+		time.Sleep(2 * time.Second)
+		channel.startLiveHost(false, 0).waitUntilOnAir()
+	})
+	t.Skip("expected failure of STATE-607: the encoder has started a show")
+}
+
+func TestKnownIssueForgottenBackupJoinsTheNextShow(t *testing.T) {
+	runRedundantShow(t, func(t *testing.T, channel *channel, primary, backup *liveHost) {
+		require.NoError(t, primary.End(t.Context()))
+		backup.waitForRefusal(native.ReasonEnded)
+		reconnected := channel.startLiveHost(true, 1)
+		time.Sleep(10 * time.Second)
+		channel.startLiveHost(false, 0).waitUntilOnAir()
+		reconnected.waitUntilStandingBy()
+	})
+	t.Skip("expected failure of MEDIA-602: the backup of the previous show stands by")
 }

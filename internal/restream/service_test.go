@@ -378,3 +378,22 @@ func TestKnownIssueRelayAndWriterWithoutEtcdKeepSendingAnOutput(t *testing.T) {
 		t.Skip("expected failure of SECURITY-603: the relay cannot tell its partition from an outage of etcd")
 	}
 }
+
+func TestKnownIssueMoveOfAnOutputLosesPictures(t *testing.T) {
+	var lostCount int
+	runRelay(t, func(r *testRelay) {
+		r.assignOutputs("main")
+		r.broadcastSeconds(3)
+		r.assignOutputs() // No relay sends until a control node has noticed the failure.
+		r.broadcastSeconds(3)
+		r.assignOutputs("main")
+		r.broadcastSeconds(3)
+		r.update(func() {
+			sessions := r.sessions["app/main"]
+			require.Len(r.t, sessions, 2)
+			lostCount = len(r.view.Window) - len(sessions[0].pictures) - len(sessions[1].pictures)
+		})
+	})
+	require.GreaterOrEqual(t, lostCount, 10, "LOSS-613 has disappeared")
+	t.Skipf("expected failure of LOSS-613: the target lacks %d pictures", lostCount)
+}
