@@ -18,7 +18,7 @@ The old code had this fault with half of the spool, and lost 17 segments in the 
 **Rejected, on paper.** A collection by both archivers doubles the load that already suspends channels, and helps only once the origin's spool is full, which P6 excludes.
 
 **Cost.** During an outage of the store, an origin's spool stays at its size instead of falling to half, so its alert lasts. A drain in that outage copies more, and archivers collect those copies again.
-After a restart, an origin does not know which files were collected, and evicts none until they are collected again.
+A restarted origin did not know which files were collected, which was [a bug of its own](loss-609-restarted-origin-keeps-collected-chunks.md).
 
 **Tests.** `TestLossOfAnArchiverCausesNoGapIfOriginsSpoolsAreOverHalfFull`, `TestCollectedChunksYieldTheirSpaceToRecordsThatNoArchiverHas` and `TestDrainingOriginPassesCollectedChunksOn`.
 The second replaces `TestOriginRetainsCollectedChunksOnlyInHalfOfItsSpool`, which asserted the threshold, with what that protected.

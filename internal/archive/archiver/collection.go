@@ -52,6 +52,8 @@ type spoolMessage struct {
 	uploadedKeys  []string
 	// provesContinuity, in a report, says that the archiver marks a timeline that a window skips. The fifth release does not.
 	provesContinuity bool
+	// isCollected, in typeCopy, says that an archiver has spooled the chunk.
+	isCollected bool
 }
 
 func (m *spoolMessage) visitFields(f *codec.Fields) {
@@ -69,6 +71,7 @@ func (m *spoolMessage) visitFields(f *codec.Fields) {
 	f.Bool(9, &m.reportsUpload)
 	f.TextList(10, &m.uploadedKeys)
 	f.Bool(11, &m.provesContinuity)
+	f.Bool(12, &m.isCollected)
 }
 
 func sendRequest(conn *wire.Conn, messageType wire.MessageType, request spoolMessage, file ...[]byte) (answer spoolMessage, payload []byte, err error) {
@@ -139,8 +142,11 @@ func (a *Archiver) followOrigin(ctx context.Context, origin topology.Node) error
 	for {
 		nextReportAt := time.Now().Add(reportInterval)
 		report := a.buildReport(slices.Concat((*a.namesByParent.Load())[origin.Name], answer.channelNames))
-		report.uploadedKeys, report.provesContinuity = collected.takeUploadedKeys(), true
-		var err error
+		uploadedKeys, err := collected.takeUploadedKeys()
+		if err != nil {
+			return err // The origin then offers its retained chunks again.
+		}
+		report.uploadedKeys, report.provesContinuity = uploadedKeys, true
 		if answer, _, err = sendRequest(conn, typeReport, report); err != nil {
 			return err
 		}
@@ -190,14 +196,17 @@ func (a *Archiver) selectCollectedChannels(answer spoolMessage, region string) [
 // collectedEntries maps the key of a chunk at an origin to its entry in this node's spool.
 type collectedEntries map[string]*spoolEntry
 
-func (c collectedEntries) takeUploadedKeys() (keys []string) {
+func (c collectedEntries) takeUploadedKeys() (keys []string, _ error) {
 	for key, entry := range c {
-		if entry.isDequeued.Load() {
-			keys = append(keys, key)
-			delete(c, key)
+		if !entry.isDequeued.Load() {
+			continue
+		} else if entry.isRejected.Load() {
+			return nil, fmt.Errorf("the local copy of %s could not be read", key)
 		}
+		keys = append(keys, key)
+		delete(c, key)
 	}
-	return keys
+	return keys, nil
 }
 
 // collectChunk moves a channel's oldest chunk from an origin's spool to this node's.
@@ -208,13 +217,26 @@ func (a *Archiver) collectChunk(ctx context.Context, conn *wire.Conn, channelID 
 	}
 	if collected, err := decodeChunk(file); err != nil {
 		a.reportCorruption(fmt.Errorf("%s of an origin: %w", answer.key, err))
-	} else if entry, err := a.spool.writeChunk(ctx, collected); err != nil {
+	} else if entry, err := a.spoolCollectedChunk(ctx, collected); err != nil {
 		a.warn("an origin keeps a chunk that was not spooled", "channel", collected.Channel.Name, "error", err)
 		return false, nextFetchAt, nil
 	} else {
-		entry.isCollected, entries[answer.key] = true, entry
-		a.enqueueChunk(entry)
+		entries[answer.key] = entry
 	}
 	_, _, err = sendRequest(conn, typeRemove, spoolMessage{key: answer.key, reportsUpload: entries[answer.key] != nil})
 	return true, nextFetchAt, err
+}
+
+// spoolCollectedChunk writes no second file for a chunk that is queued. Two origins offer each chunk, and again after each restart.
+func (a *Archiver) spoolCollectedChunk(ctx context.Context, collected *chunk) (*spoolEntry, error) {
+	if entry := a.findEqualChunk(newSpoolEntry("", 0, 0, collected)); entry != nil {
+		entry.isCollected.Store(true)
+		return entry, nil
+	}
+	entry, err := a.spool.writeChunk(ctx, collected)
+	if err == nil {
+		entry.isCollected.Store(true)
+		a.enqueueChunk(entry)
+	}
+	return entry, err
 }

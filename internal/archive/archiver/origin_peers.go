@@ -146,7 +146,7 @@ func (s *OriginSpool) copyToPeer(ctx context.Context, peer topology.Node) error 
 		file := make([]byte, entry.size)
 		isReadable := s.spool.readStart(ctx, entry.key, file) == nil && isIntact(file)
 		if isReadable {
-			if answer, _, err := sendRequest(conn, typeCopy, spoolMessage{}, file); err != nil {
+			if answer, _, err := sendRequest(conn, typeCopy, spoolMessage{isCollected: entry.isCollected.Load()}, file); err != nil {
 				return err
 			} else if answer.key == "" {
 				return fmt.Errorf("origin %q has not spooled a chunk of %d bytes", peer.Name, entry.size)
@@ -188,19 +188,19 @@ func (s *OriginSpool) servePeer(conn *wire.Conn) {
 				answer.key = markerKey
 			}
 		case typeCopy:
-			answer.key = s.storeCopy(ctx, file)
+			answer.key = s.storeCopy(ctx, file, request.isCollected)
 		}
 		return conn.Send(received.Type, codec.Marshal(nil, answer.visitFields))
 	})
 }
 
 // storeCopy returns the key of a file with the chunk's segments, or "". Half of the spool is left to this origin's own channels.
-func (s *OriginSpool) storeCopy(ctx context.Context, file []byte) (key string) {
+func (s *OriginSpool) storeCopy(ctx context.Context, file []byte, isCollected bool) (key string) {
 	copied, err := decodeChunk(file)
 	if err != nil || s.IsDraining() {
 		return ""
 	}
-	if key = s.findEqualChunk(newSpoolEntry("", 0, 0, copied)); key != "" || s.spool.mediaSize.Load()-s.retainedSize.Load() > s.spool.getLimit()/2 {
+	if key = s.mergeEqualChunk(newSpoolEntry("", 0, 0, copied), isCollected); key != "" || s.spool.mediaSize.Load()-s.retainedSize.Load() > s.spool.getLimit()/2 {
 		return key
 	}
 	defer s.acquireWriteSlot(len(file))()
@@ -208,12 +208,16 @@ func (s *OriginSpool) storeCopy(ctx context.Context, file []byte) (key string) {
 	if err != nil {
 		return ""
 	}
-	s.enqueueChunk(entry)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.insertChunk(entry); isCollected {
+		s.markCollected(entry)
+	}
 	return entry.key
 }
 
-// findEqualChunk returns the key of a chunk with the same segments, or "".
-func (s *OriginSpool) findEqualChunk(expected *spoolEntry) (key string) {
+// mergeEqualChunk returns the key of a chunk with the same segments, or "". With isCollected, it marks that chunk as collected.
+func (s *OriginSpool) mergeEqualChunk(expected *spoolEntry, isCollected bool) (key string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entries := s.collected[expected.id.ChannelID]
@@ -222,6 +226,9 @@ func (s *OriginSpool) findEqualChunk(expected *spoolEntry) (key string) {
 	}
 	for _, entry := range entries {
 		if slices.Equal(entry.segments, expected.segments) {
+			if isCollected {
+				s.markCollected(entry)
+			}
 			return entry.key
 		}
 	}

@@ -2,20 +2,85 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 
+	"vaselka/internal/archive"
+	"vaselka/internal/archive/objectstore"
+	"vaselka/internal/transport/wait"
 	"vaselka/internal/transport/wire"
 )
 
 // A chunk that an archiver has collected can wait in its spool for a whole outage of the store, and no other archiver has it. So the
 // origin retains the file until its upload, or until a write needs the space. See journal/bugs/loss-609-one-archiver-has-the-only-copy.md.
 
+// collectedListKey has the keys of the collected chunks, one a line, for the next process. A key without a file has no effect.
+const collectedListKey = "collected-chunks"
+
+// loadChunks offers the chunks of an earlier process. Without a readable list, none is evicted until it has been collected again.
+func (s *OriginSpool) loadChunks(ctx context.Context) {
+	list, _, err := s.Files.Get(ctx, collectedListKey)
+	if err != nil && !errors.Is(err, archive.ErrNotFound) {
+		s.warn("the list of collected chunks was not read", "error", err)
+	}
+	isCollected := map[string]bool{}
+	for key := range strings.FieldsSeq(string(list)) {
+		isCollected[key] = true
+	}
+	entries := s.spool.loadEntries(ctx)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range entries {
+		if s.insertChunk(entry); isCollected[entry.key] {
+			s.markCollected(entry)
+		}
+	}
+}
+
+// markCollected lets a write evict the entry. It requires the mutex.
+func (s *OriginSpool) markCollected(entry *spoolEntry) {
+	if !entry.isCollected.Swap(true) {
+		s.collected[entry.id.ChannelID], s.isCollectedListStale = append(s.collected[entry.id.ChannelID], entry), true
+	}
+}
+
+// maintainCollectedList returns when ctx has ended. One write covers many chunks, so a collection waits for none.
+func (s *OriginSpool) maintainCollectedList(ctx context.Context) {
+	for wait.Sleep(ctx, reportInterval) {
+		s.storeCollectedList(ctx)
+	}
+}
+
+func (s *OriginSpool) storeCollectedList(ctx context.Context) {
+	var list []byte
+	s.mutex.Lock()
+	if s.isCollectedListStale {
+		for _, entries := range s.collected {
+			for _, entry := range entries {
+				list = append(append(list, entry.key...), '\n')
+			}
+		}
+	}
+	s.isCollectedListStale = false
+	s.mutex.Unlock()
+	if len(list) == 0 {
+		return
+	}
+	if err := s.Files.Put(objectstore.WithReserve(context.WithoutCancel(ctx)), collectedListKey, list); err != nil {
+		s.warn("the list of collected chunks will be written later", "error", err)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.isCollectedListStale = true
+	}
+}
+
 // retainChunk takes an entry that conn's archiver has spooled. It returns false if the entry is no longer queued.
 func (s *OriginSpool) retainChunk(conn *wire.Conn, entry *spoolEntry) (isRetained bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if isRetained = s.dequeueChunk(conn, entry); isRetained {
-		s.collected[entry.id.ChannelID] = append(s.collected[entry.id.ChannelID], entry)
+		s.markCollected(entry)
 		s.setRetained(entry, true)
 	}
 	return isRetained
@@ -89,6 +154,7 @@ func (s *OriginSpool) evictChunk(ctx context.Context) (isEvicted bool) {
 func (s *OriginSpool) forgetChunk(entry *spoolEntry) {
 	channelID := entry.id.ChannelID
 	s.setRetained(entry, false)
+	entry.isCollected.Store(false)
 	s.uncopied, s.nonRedundant = removeEntry(s.uncopied, entry), removeEntry(s.nonRedundant, entry)
 	if s.collected[channelID] = removeEntry(s.collected[channelID], entry); len(s.collected[channelID]) == 0 {
 		delete(s.collected, channelID)

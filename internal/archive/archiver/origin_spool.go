@@ -79,6 +79,8 @@ type OriginSpool struct {
 	queues map[uint64]*chunkQueue
 	// collected has, by channel ID, the entries that an archiver has spooled and not uploaded. Those without isRetained are in queues too.
 	collected map[uint64][]*spoolEntry
+	// isCollectedListStale reports that the file of collectedListKey may lack an entry of collected.
+	isCollectedListStale bool
 	// channels has an element for each channel ID of a name, and one for its stored tail. Only the last can have a writer.
 	channels map[string][]*writtenChannel
 	// reportedAt is the time of the last report, and legacyReportedAt of the last without provesContinuity.
@@ -109,9 +111,7 @@ func NewOriginSpool(ctx context.Context, config OriginSpoolConfig) *OriginSpool 
 		func() float64 { return float64(s.spool.getSize()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vaselka_origin_spool_limit_bytes", Help: "Bytes that the origin's spool may hold."},
 		func() float64 { return float64(s.spool.getLimit()) })
-	for _, entry := range s.spool.loadEntries(ctx) {
-		s.enqueueChunk(entry)
-	}
+	s.loadChunks(ctx)
 	_, _, err := config.Files.Get(ctx, markerKey)
 	s.hasArchivers.Store(!errors.Is(err, archive.ErrNotFound))
 	return s
@@ -197,6 +197,7 @@ func (s *OriginSpool) Run(ctx context.Context) {
 	tasks.Go(func() { s.spool.retryDeferredFiles(ctx, s.enqueueChunk) })
 	tasks.Go(func() { s.askForMarker(ctx) })
 	tasks.Go(func() { s.copyChunks(ctx) })
+	tasks.Go(func() { s.maintainCollectedList(ctx) })
 	for wait.Sleep(ctx, pollInterval) {
 		s.spoolDueSegments(ctx, &tasks, false)
 	}
@@ -231,6 +232,7 @@ func (s *OriginSpool) markAllUncopied() {
 // Close spools the records of the writers that outlasted Drain, copies them, and logs an error if this disk has the only copy of a
 // chunk. Call it after Run has returned and the last writer has stopped, when nothing else can add a chunk.
 func (s *OriginSpool) Close(ctx context.Context) {
+	s.storeCollectedList(ctx)
 	if s.Flush(ctx); !s.IsDraining() {
 		s.markAllUncopied()
 	}
@@ -243,7 +245,7 @@ func (s *OriginSpool) Close(ctx context.Context) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if slices.ContainsFunc(s.uncopied, func(entry *spoolEntry) bool { return !slices.Contains(s.collected[entry.id.ChannelID], entry) }) {
+	if slices.ContainsFunc(s.uncopied, func(entry *spoolEntry) bool { return !entry.isCollected.Load() }) {
 		s.spool.reportRemainder()
 	}
 }

@@ -183,3 +183,79 @@ func TestDrainingOriginPassesCollectedChunksOn(t *testing.T) {
 		c.finishAndRequireNoMissingSegment()
 	})
 }
+
+func TestCollectedChunksYieldTheirSpaceAfterARestartOfTheOrigin(t *testing.T) {
+	runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
+		origin.broadcastWithoutArchivers(1<<30, 2*time.Minute)
+		c.fault.Store(int32(storeRefuses))
+		c.startNodes(c.nodes...)
+		c.broadcastFor(time.Minute)
+		c.killArchivers()
+		fillSpoolsTo(90, origin)
+		c.broadcastFor(100 * time.Second)
+		c.fault.Store(int32(storeWorks))
+		c.startNodes(c.nodes...)
+		c.finishAndRequireNoMissingSegment()
+	})
+}
+
+func TestCollectedChunksOfADrainedOriginYieldTheirSpaceAtItsPeer(t *testing.T) {
+	runClusterWithOrigins(t, []string{originName, "peer"}, func(c *testCluster, origins []*testOrigin) {
+		origin, successor := origins[0], origins[1]
+		origin.broadcastWithoutArchivers(1<<30, 2*time.Minute)
+		c.fault.Store(int32(storeRefuses))
+		c.startNodes(c.nodes...)
+		c.broadcastFor(time.Minute)
+		c.killArchivers()
+		successor.startProcess(successor.files, origin.spool.spool.mediaSize.Load())
+		successor.spool.writeMarker(t.Context())
+		origin.isDraining.Store(true)
+		origin.stopWriter()
+		successor.startWriter()
+		origin.drain()
+		origin.kill()
+		require.Greater(t, successor.countChunks(), 15)
+		c.broadcastFor(80 * time.Second)
+		c.fault.Store(int32(storeWorks))
+		c.startNodes(c.nodes...)
+		c.finishAndRequireNoMissingSegment()
+	})
+}
+
+func TestArchiverSpoolsAChunkOnceThatOriginsOfferRepeatedly(t *testing.T) {
+	runClusterWithPeer(t, func(c *testCluster, origin, peer *testOrigin) {
+		origin.broadcastWithoutArchivers(1<<30, time.Minute)
+		c.endBroadcast()
+		time.Sleep(time.Minute)
+		chunkCount := origin.countChunks()
+		c.fault.Store(int32(storeRefuses))
+		for range 3 {
+			c.startNodes(c.nodes[0])
+			time.Sleep(time.Minute)
+			count, _ := c.nodes[0].spool.MeasureObjects(spoolPrefix)
+			require.InDelta(t, chunkCount, count, 6, "only the 18 s of the live window can be cut into other chunks")
+			c.nodes[0].kill()
+			fillSpoolsTo(10, origin, peer)
+		}
+		c.fault.Store(int32(storeWorks))
+		c.startNodes(c.nodes[0])
+		time.Sleep(5 * time.Minute)
+		c.requireNoMissingSegment()
+		require.Zero(t, origin.countChunks()+peer.countChunks())
+	})
+}
+
+func TestDamagedFileOfACollectedChunkIsCollectedAgain(t *testing.T) {
+	runClusterWithPeer(t, func(c *testCluster, origin, _ *testOrigin) {
+		origin.broadcastWithoutArchivers(1<<30, time.Minute)
+		c.fault.Store(int32(storeRefuses))
+		c.startNodes(c.nodes...)
+		c.broadcastFor(30 * time.Second)
+		for entry, err := range c.nodes[0].spool.List(t.Context(), spoolPrefix, "") {
+			require.NoError(t, err)
+			archivetest.DamageObject(t, c.nodes[0].spool, entry.Key)
+		}
+		c.fault.Store(int32(storeWorks))
+		c.finishAndRequireNoMissingSegment()
+	})
+}

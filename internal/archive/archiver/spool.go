@@ -91,10 +91,11 @@ type spoolEntry struct {
 	id        archive.RecordingID
 	segments  []archive.Descriptor
 	createdAt time.Time
-	// isCollected reports that the chunk is from an origin's spool, so that the other archiver lacks it.
-	isCollected bool
-	// isDequeued reports that the chunk has left its uploader's queue.
-	isDequeued atomic.Bool
+	// isCollected reports, at an archiver, that the chunk is from an origin's spool, so that the other archiver lacks it. At an origin,
+	// it reports that the entry is in OriginSpool.collected.
+	isCollected atomic.Bool
+	// isDequeued reports that the chunk has left its uploader's queue, and isRejected that the cause was a failed read of its file.
+	isDequeued, isRejected atomic.Bool
 	// isRedundant reports that a second origin has synced a copy, in another zone if there is one. OriginSpool.mutex guards it.
 	isRedundant bool
 	// isRetained reports that a connected archiver has collected the chunk from this origin. OriginSpool.mutex guards it.

@@ -93,6 +93,20 @@ func (a *Archiver) isSpooled(id archive.RecordingID, expected archive.Descriptor
 	})
 }
 
+// findEqualChunk returns a queued entry whose file has the same segments as expected, or nil.
+func (a *Archiver) findEqualChunk(expected *spoolEntry) *spoolEntry {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if u := a.uploaders[expected.id]; u != nil {
+		for _, entry := range u.queue {
+			if entry.unspooled == nil && slices.Equal(entry.segments, expected.segments) {
+				return entry
+			}
+		}
+	}
+	return nil
+}
+
 // findOldestChunkTime returns when the oldest chunk was spooled, or the present time.
 func (a *Archiver) findOldestChunkTime() time.Time {
 	a.mutex.Lock()
@@ -179,7 +193,7 @@ func (u *uploader) advance(ctx context.Context, entry *spoolEntry, hasEnd bool) 
 		if stopTime := u.stopTime.Load(); stopTime == nil || time.Now().Before(*stopTime) {
 			delay, maxRootAge = gapDelay, gapReadInterval
 		}
-	case needed.Sequence < u.recording.GetEndSequence() || u.isPrimary(u.id.ChannelID) || entry.isCollected:
+	case needed.Sequence < u.recording.GetEndSequence() || u.isPrimary(u.id.ChannelID) || entry.isCollected.Load():
 	case u.isSubstitute:
 		if dueTime = entry.createdAt.Add(yieldDelay); time.Now().Before(dueTime) {
 			return dueTime, nil
@@ -265,6 +279,7 @@ func (u *uploader) uploadFile(ctx context.Context, entry *spoolEntry) error {
 	}
 	read, err := u.spool.readChunk(ctx, entry, (*buffer)[:entry.size])
 	if err != nil {
+		entry.isRejected.Store(true)
 		u.dequeueChunk(entry)
 		u.spool.rejectEntry(ctx, entry, err)
 		return nil
