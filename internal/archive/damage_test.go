@@ -141,3 +141,29 @@ func TestDamagedRootIsRepairedInEachStateAfterTheEnd(t *testing.T) {
 		require.Equal(t, expected.Summary, actual.Summary, name)
 	}
 }
+
+// The copy from the time of the interruption is outdated, but has more than a recording that starts anew.
+func TestReopenedRecordingContinuesAfterDamageToItsRoot(t *testing.T) {
+	for _, hasOwnCopy := range []bool{true, false} {
+		store, records := archivetest.NewMemoryStore(), buildLog(9).Records
+		destination := archive.New(store)
+		_, err := archivetest.Write(t, destination, testID, "shop", records[:15]).MarkInterrupted(t.Context())
+		require.NoError(t, err)
+		recording := archivetest.Write(t, destination, testID, "shop", records[15:30])
+		archivetest.DamageObject(t, store, "v1/recordings/"+testID.String())
+		if !hasOwnCopy {
+			recording, err = destination.ReadOrCreateRecording(t.Context(), testID)
+			require.NoError(t, err)
+		}
+		recording, _, err = recording.Append(t.Context(), archive.Batch{Segments: archivetest.SplitIntoSegments(records[30:])})
+		require.NoError(t, err)
+		require.False(t, recording.IsEnded)
+		require.Equal(t, !hasOwnCopy, recording.MissingSegmentCount > 0)
+		require.Equal(t, !hasOwnCopy, recording.IsUsageLost)
+		segments := slices.DeleteFunc(listSegments(t, recording), func(segment *archive.Segment) bool { return segment.IsMissing || segment.IsSpare() })
+		require.Len(t, segments, map[bool]int{true: 9, false: 6}[hasOwnCopy])
+		for _, segment := range segments {
+			requireMedia(t, destination, segment, "240p")
+		}
+	}
+}

@@ -116,7 +116,7 @@ func (r *Recording) ApplyRetention(ctx context.Context, settings metadata.Record
 			return time.Time{}, err
 		}
 		if isFinished && r.IsExpired {
-			return time.Time{}, errors.Join(r.deleteAllMedia(ctx), r.storeRootCopy(ctx))
+			return time.Time{}, errors.Join(r.storeRootCopy(ctx), r.deleteAllMedia(ctx))
 		} else if isFinished {
 			return r.calculateDueDate(settings.GetRetention(), thinningAge, now), r.storeRootCopy(ctx)
 		}
@@ -204,18 +204,18 @@ func (r *Recording) deleteObjects(ctx context.Context, objects []uint64) error {
 
 // deleteAllMedia deletes every object but the pages of cues, also those that a crash has left without a reference.
 func (r *Recording) deleteAllMedia(ctx context.Context) error {
-	if shared, isShared := r.archive.store.(*objectstore.SharedStore); isShared { // Earlier roots have the cues.
-		if err := shared.DeleteReplacedVersions(ctx, r.ID.getRootKey()); err != nil {
+	if shared, isShared := r.archive.store.(*objectstore.SharedStore); isShared { // Earlier roots and their copies have the cues.
+		if err := shared.DeleteReplacedVersions(ctx, r.ID.getRootKey(), r.ID.getExpiredRootKey()); err != nil {
 			return err
 		}
 	}
-	var keys []string
-	prefix := r.ID.getObjectPrefix()
+	// Delete runs on a control node, which can leave the copy's versions behind a delete marker that no listing shows.
+	keys, prefix := []string{r.ID.getRootCopyKey()}, r.ID.getObjectPrefix()
 	for entry, err := range r.archive.store.List(ctx, prefix, "") {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(r.cuePages, func(object uint64) bool { return r.ID.getObjectKey(ObjectID(object)) == entry.Key }) {
+		if entry.Key != r.ID.getRootCopyKey() && !slices.ContainsFunc(r.cuePages, func(object uint64) bool { return r.ID.getObjectKey(ObjectID(object)) == entry.Key }) {
 			keys = append(keys, entry.Key)
 		}
 		if len(keys) == deletionBatchSize {

@@ -270,10 +270,10 @@ func (s *SharedStore) Delete(ctx context.Context, keys ...string) error {
 	return s.runWrite(ctx, true, func() error { return s.store.Delete(ctx, keys...) })
 }
 
-// DeleteReplacedVersions deletes what a versioned bucket has kept of the earlier contents of key.
-func (s *SharedStore) DeleteReplacedVersions(ctx context.Context, key string) error {
+// DeleteReplacedVersions deletes what a versioned bucket has kept of the earlier contents of keys.
+func (s *SharedStore) DeleteReplacedVersions(ctx context.Context, keys ...string) error {
 	if bucket, isBucket := s.store.(*bucketStore); isBucket {
-		_, err := bucket.deleteVersions(ctx, []string{key}, true)
+		_, err := bucket.deleteVersions(ctx, keys, true)
 		return err
 	}
 	return nil
