@@ -45,13 +45,16 @@ func TestUsageCountsReplaysOnceAcrossArchivers(t *testing.T) {
 
 	// An attempt that fails late may have been counted.
 	var minSeconds, maxSeconds float64
-	replayAndCheckUsage := func(name string, leastSeconds, mostSeconds float64) {
+	replayAndCheckUsage := func(name string, leastSeconds, mostSeconds float64, drained ...*launcher.Node) {
 		harness.WaitUntil(t, name, func() bool {
 			statusCode, _ := harness.FetchURL(t, directory+name)
 			maxSeconds += mostSeconds
 			return statusCode == http.StatusOK
 		})
 		minSeconds += leastSeconds
+		for _, node := range drained {
+			require.NoError(t, node.Drain(t.Context()))
+		}
 		harness.WaitUntil(t, "the usage of "+name, func() bool {
 			list, err := cluster.Admin.ListUsage(t.Context(), url.Values{"start_date": {startDate.Format(time.RFC3339)}})
 			if err != nil || len(list.Usage) == 0 {
@@ -70,4 +73,9 @@ func TestUsageCountsReplaysOnceAcrossArchivers(t *testing.T) {
 	}
 	replayAndCheckUsage(segment[2], segmentSeconds, segmentSeconds)
 	replayAndCheckUsage("clip.mp4?rung=240p", segmentSeconds, broadcast.BroadcastSeconds)
+	// Without an archiver, the control node stores the counter of a draining edge.
+	for _, archiver := range cluster.ListNodes(topology.RoleArchiver) {
+		archiver.Kill()
+	}
+	replayAndCheckUsage(segment[2], segmentSeconds, segmentSeconds, cluster.FindNode("edge-1"))
 }

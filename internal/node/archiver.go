@@ -71,7 +71,7 @@ func (r *archiverRole) setUp(node *Node) error {
 		GetAudience: archiver.NewAudienceMeter(listReports), ReadClocks: selectClockReader(node.config.archiveURL),
 	})
 	node.addTask(recorder.Run)
-	node.addTask(func(ctx context.Context) { recorder.StoreReplayUsage(ctx, listReports) })
+	node.addReplayCollector(recorder.NewCounterSelector(listReports))
 	node.localDrainSteps = append(node.localDrainSteps, recorder.Drain)
 	return nil
 }

@@ -16,7 +16,7 @@ const (
 	// counterCheckInterval is the time without growth after which a node looks for a counter in the store, and that between two looks.
 	// Its reports repeat the counter until the store has it.
 	counterCheckInterval = time.Minute
-	// collectionDelay exceeds the period of reports plus that at which an archiver reads them.
+	// collectionDelay exceeds the period of reports plus that at which an archive.ReplayCollector reads them.
 	collectionDelay = 3 * time.Second
 	// maxCounterCount bounds the reports while no archiver runs. Beyond it, a counter that has stopped growing is dropped.
 	maxCounterCount = 1 << 14
@@ -74,15 +74,15 @@ func (s *Service) FillReport(report *status.Report) {
 	}
 }
 
-// WaitForUsageCollection returns once the archivers that run have had time to collect every counter, or ctx ends. It follows the last response.
+// WaitForUsageCollection returns once the control nodes and archivers have had time to collect the counters that the store may lack, or
+// ctx ends. It follows the last response. An old counter needs that time too, because control nodes collect only from draining edges.
 func (s *Service) WaitForUsageCollection(ctx context.Context) {
-	var delay time.Duration
 	s.usage.mutex.Lock()
-	for _, counter := range s.usage.counters {
-		delay = max(delay, time.Until(counter.EndDate.Add(collectionDelay)))
-	}
+	hasCounters := len(s.usage.counters) > 0
 	s.usage.mutex.Unlock()
-	wait.Sleep(ctx, min(delay, collectionDelay))
+	if hasCounters {
+		wait.Sleep(ctx, collectionDelay)
+	}
 }
 
 // removeStoredCounters forgets those of counters that the store has, unless they have grown meanwhile.

@@ -1,6 +1,8 @@
 package replay
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,9 +35,9 @@ func TestCounterIsReportedUntilTheStoreHasIt(t *testing.T) {
 	})
 }
 
-func TestDrainWaitsOnlyForRecentUsage(t *testing.T) {
+func TestDrainWaitsOnlyForUsageThatTheStoreMayLack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		service := new(Service)
+		service := &Service{archive: archive.New(archivetest.NewMemoryStore())}
 		measureWait := func() time.Duration {
 			startTime := time.Now()
 			service.WaitForUsageCollection(t.Context())
@@ -44,21 +46,12 @@ func TestDrainWaitsOnlyForRecentUsage(t *testing.T) {
 		require.Zero(t, measureWait())
 		service.usage.addSegment(7, &archive.Segment{Duration: media.Timescale}, 1, 1, time.Now())
 		require.Equal(t, collectionDelay, measureWait())
-		time.Sleep(time.Second)
+		time.Sleep(2 * counterCheckInterval)
+		require.Equal(t, collectionDelay, measureWait())
+		counters := slices.Collect(maps.Values(service.usage.counters))
+		require.NoError(t, service.archive.AddReplayUsage(t.Context(), 7, counters, time.Now()))
+		service.FillReport(new(status.Report))
+		synctest.Wait()
 		require.Zero(t, measureWait())
 	})
-}
-
-func TestKnownIssueDrainWithoutAnArchiverLosesReplayUsage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		service := &Service{archive: archive.New(archivetest.NewMemoryStore())}
-		service.usage.addSegment(7, &archive.Segment{Duration: media.Timescale}, 1, 1, time.Now())
-		service.WaitForUsageCollection(t.Context())
-		hours, err := service.archive.ListReplayUsage(t.Context(), 7, time.Time{}, time.Time{})
-		require.NoError(t, err)
-		require.Empty(t, hours)
-	})
-	if !t.Failed() {
-		t.Skip("expected failure of STATE-603: the edge exits with a counter that the store lacks")
-	}
 }
