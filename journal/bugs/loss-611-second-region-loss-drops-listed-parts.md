@@ -24,5 +24,8 @@ the first record that would show the writer's timeline. With the fix, the same c
 **Cost.** For that time, the first region's parts get 503 after a second loss, as in `e70ce452`. An archiver of that release which stays subscribed through both losses, or which returns within the window
 after an absence of over 10 minutes, can still join the timelines. The first also happens with that release's origins.
 
+That remains open, and ends with the archivers' upgrade. Such an archiver decides from its own window, which can hold the first timeline from before either loss, so no filter at an origin reaches it. Its recording has
+no `PreviousEnd` from which an upgraded node could find the hole later. The second case would need the filter for good, which is the original bug. The expected failure shows only that case's window, without the old binary.
+
 **Tests.** `TestFirstTimelineIsServedAfterASecondRegionIsLost` in the simulation. `TestWriterServesNothingFromBeforeATimelineThatItLacks` asserted the removal itself. Two tests replace it, with what that
 protected: `TestWriterProvesNoEndAcrossATimelineThatItLacks`, and the archive's `TestTimelineThatAWindowSkipsIsMarkedAndFilled`. `origin_timelines_test.go` in `internal/archive/archiver` has the regression.

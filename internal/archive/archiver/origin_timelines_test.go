@@ -72,3 +72,20 @@ func TestSpooledSegmentNamesNoPredecessorAcrossASkippedTimeline(t *testing.T) {
 		})
 	}
 }
+
+// The fifth release takes a window's previous record for the predecessor, and marks no gap if the recording ends with that.
+func TestKnownIssueReturningArchiverOfTheFifthReleaseGetsAWindowThatSkipsATimeline(t *testing.T) {
+	runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
+		origin.startProcess(origin.files, 1<<30)
+		origin.spool.applyReport(nil, spoolMessage{})
+		c.startNodes(c.nodes...)
+		time.Sleep(legacyArchiverTimeout)
+		c.broadcastFor(3 * time.Second)
+		servedCount := origin.loadFirstTimeline(2)
+		origin.spool.applyReport(nil, spoolMessage{})
+		require.Equal(t, 15, servedCount)
+	})
+	if !t.Failed() {
+		t.Skip("expected failure of LOSS-611: the window of the returning archiver has the first and the third timeline as neighbours")
+	}
+}
