@@ -259,3 +259,24 @@ func TestDamagedFileOfACollectedChunkIsCollectedAgain(t *testing.T) {
 		c.finishAndRequireNoMissingSegment()
 	})
 }
+
+func TestKnownIssueNewWriterSpoolsWhatAbsentArchiversHave(t *testing.T) {
+	runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
+		origin.start(1 << 30)
+		c.startNodes(c.nodes...)
+		c.broadcastFor(time.Minute)
+		c.endBroadcast()
+		time.Sleep(10 * time.Second)
+		c.requireNoMissingSegment()
+		require.Zero(t, origin.countChunks())
+		c.killArchivers()
+		origin.kill()
+		origin.start(1 << 30)
+		time.Sleep(time.Minute)
+		require.NotZero(t, origin.countChunks())
+		require.False(t, origin.spool.evictChunk(t.Context()))
+	})
+	if !t.Failed() {
+		t.Skip("expected failure of LOSS-609: uploaded records take space in the spool, and cannot be evicted")
+	}
+}
