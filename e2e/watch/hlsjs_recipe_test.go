@@ -95,6 +95,35 @@ func TestHLSJSRecipeAndWatchPageLeaveAnEdgeThatIsCutOff(t *testing.T) {
 	assert.True(t, harness.EvaluateScript[bool](t, page, "video.src === firstSource"), "the watch page keeps its buffer")
 }
 
+func TestHLSJSRecipeStartsASessionWithoutItsRouter(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleRouter: 1}})
+	harness.StartChannel(t, cluster, "shop")
+	page, router := harness.OpenRecipePage(t, cluster, "shop"), cluster.ListNodes(topology.RoleRouter)[0]
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		require.NoError(t, router.Signal(signal))
+		require.NoError(t, page.Evaluate(t.Context(), `globalThis.lastSession = playback.hls,
+			void lastSession.trigger(Hls.Events.ERROR, {type: Hls.ErrorTypes.OTHER_ERROR, fatal: true, error: new Error("test")})`, nil))
+		harness.WaitForScript(t, page, "playback.hls && playback.hls !== lastSession")
+		waitForPlayback(t, page, 1)
+	}
+}
+
+func TestHLSJSRecipePlaysAgainAfterARefusal(t *testing.T) {
+	t.Parallel()
+	keyPath := harness.WriteTemporaryFile(t, "playback-keys", strings.Repeat("k", 32))
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}, ConfigureNode: func(node *launcher.NodeConfig) {
+		node.Environment = append(node.Environment, "VASELKA_PLAYBACK_KEY_FILE="+keyPath)
+	}})
+	harness.StartHost(t, cluster, "shop")
+	harness.RunChannelCommand(t, cluster, "set", "shop", "--public=true")
+	page := harness.OpenRecipePage(t, cluster, "shop")
+	harness.RunChannelCommand(t, cluster, "set", "shop", "--public=false")
+	harness.WaitForScript(t, page, `playback.state === "refused"`)
+	harness.RunChannelCommand(t, cluster, "set", "shop", "--public=true")
+	waitForPlayback(t, page, 1)
+}
+
 // waitForPlayback waits until the page has played the given number of further seconds.
 func waitForPlayback(t *testing.T, page *browser.Browser, seconds int) {
 	t.Helper()

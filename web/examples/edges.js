@@ -39,7 +39,16 @@ export class EdgeList {
   }
 
   /**
-   * @param {string} url A URL on any edge, or the router's playlist.
+   * Replaces all edges with those of a multivariant playlist.
+   * @param {string} playlist
+   */
+  replaceEdges(playlist) {
+    this.#baseURLs = [];
+    this.addEdges(playlist);
+  }
+
+  /**
+   * @param {string} url A URL on any edge.
    * @returns {string} The same resource on the current edge.
    */
   resolveURL(url) {

@@ -4,6 +4,7 @@ import { EdgeList } from "./edges.js";
 
 /** @typedef {"connecting" | "live" | "buffering" | "paused" | "offline" | "refused"} State */
 /** @typedef {{id: string, startTime: number, attributes: Record<string, string>}} Cue */
+/** @typedef {(config: any, callbacks: any, load: (config: any, callbacks: any) => void) => void} ManifestHandler */
 
 /** hls.js, loaded as a classic script. */
 const Hls = /** @type {any} */ (globalThis).Hls;
@@ -26,11 +27,21 @@ const retryPolicy = { maxNumRetry: 1000, retryDelayMs: 100, maxRetryDelayMs: 500
 
 /** A working edge sends a playlist about every 0.7 s at worst, even while the host is silent. */
 const edgeTimeoutMs = 1000;
+/** Without lowLatencyMode, hls.js requests one playlist per segment. */
+const segmentDurationMs = 1000;
 /** The time without progress after which playback starts afresh. */
 const sessionTimeoutMs = 10000;
 /** After the playlist's end, a picture that has stood still for this long is the last. hls.js may never cause `ended`. */
 const endTimeoutMs = 1000;
 const offlineRetryMs = 2000;
+/** A suspension can be lifted, and a channel can become public. */
+const refusedRetryMs = 10000;
+/** After this time, a session starts without its router if an earlier one has saved a multivariant playlist. */
+const routerTimeoutMs = 2000;
+/** A jump of the playhead by this many seconds is hls.js's seek to the live edge. */
+const minLiveSeekSeconds = 0.5;
+/** An edge whose first byte takes at most this long is near enough for parts. */
+const maxPartRoundTripMs = 100;
 const watchdogIntervalMs = 100;
 
 export class Playback {
@@ -48,12 +59,16 @@ export class Playback {
   #url;
   #extraSettings;
   #edges;
+  /** The router's last answer, which outlasts sessions as the edges do. @type {{url: string, data: string} | null} */
+  #savedManifest = null;
   /** The number of edges tried since the last playlist. */
   #attemptCount = 0;
   #playlistLoadedAt = 0;
   #edgeSelectedAt = 0;
   #progressedAt = 0;
   #playhead = 0;
+  /** The number of seeks to the live edge since the last frame. */
+  #seekCount = 0;
   #hasEnded = false;
 
   /**
@@ -70,6 +85,7 @@ export class Playback {
       // iPhones before iOS 17.1 have no Media Source API, and play HLS themselves.
       video.src = url;
       this.state = "live";
+      for (const type of ["error", "ended"]) video.addEventListener(type, () => setTimeout(() => video.load(), offlineRetryMs * (0.5 + Math.random())));
       return;
     }
     video.addEventListener("ended", () => this.#restartSession("offline", offlineRetryMs));
@@ -93,15 +109,20 @@ export class Playback {
   }
 
   #startSession() {
-    const edges = (this.#edges = new EdgeList(this.#url));
-    const hls = new Hls({ ...settings, ...this.#extraSettings, ...this.#buildLoaderSettings(edges) });
+    const hls = new Hls({ ...settings, ...this.#extraSettings, ...this.#buildLoaderSettings(this.#edges) });
     this.hls = hls;
-    this.#playlistLoadedAt = 0;
+    this.#playlistLoadedAt = this.#seekCount = 0;
     this.#hasEnded = false;
     this.#edgeSelectedAt = this.#progressedAt = performance.now();
     this.#attemptCount = 1;
-    hls.on(Hls.Events.MANIFEST_LOADED, (/** @type {string} */ _, /** @type {any} */ event) => edges.addEdges(event.networkDetails.responseText));
+    hls.on(Hls.Events.MANIFEST_LOADED, () => (this.#edgeSelectedAt = performance.now()));
     hls.on(Hls.Events.LEVEL_LOADED, (/** @type {string} */ _, /** @type {any} */ event) => this.#handlePlaylist(event.details));
+    const { lowLatencyMode, liveMaxLatencyDuration } = hls.config;
+    hls.on(Hls.Events.FRAG_LOADED, (/** @type {string} */ _, /** @type {any} */ event) => {
+      // This undoes #handleLiveSeek.
+      const { start, first } = (event.part ?? event.frag).stats.loading;
+      if (this.state === "live" && first - start <= maxPartRoundTripMs) Object.assign(hls.config, { lowLatencyMode, liveMaxLatencyDuration });
+    });
     hls.on(Hls.Events.ERROR, (/** @type {string} */ _, /** @type {any} */ error) => this.#handleError(error));
     hls.attachMedia(this.#video);
     hls.loadSource(this.#url);
@@ -119,10 +140,12 @@ export class Playback {
     const timeoutRetry = { ...retryPolicy, retryDelayMs: 0, maxRetryDelayMs: 0 };
     const partPolicy = Hls.DefaultConfig.fragLoadPolicy.default;
     return {
+      pLoader: createPlaylistLoader((config, callbacks, load) => this.#loadManifest(config, callbacks, load)),
       playlistLoadPolicy: { default: { maxTimeToFirstByteMs: 2000, maxLoadTimeMs: 5000, errorRetry, timeoutRetry } },
       fragLoadPolicy: { default: { ...partPolicy, errorRetry: { ...errorRetry, maxNumRetry: partPolicy.errorRetry.maxNumRetry } } },
       /** @type {(request: XMLHttpRequest, url: string) => void} */
       xhrSetup: (request, url) => {
+        if (url.includes("/index.m3u8")) return;
         const host = edges.getHost();
         request.open("GET", edges.resolveURL(url));
         request.addEventListener("error", () => {
@@ -130,6 +153,31 @@ export class Playback {
         });
       },
     };
+  }
+
+  /**
+   * Asks the router for the multivariant playlist, and uses the saved one if it fails. A router can be lost with its region.
+   * @type {ManifestHandler}
+   */
+  #loadManifest(config, callbacks, load) {
+    const saved = this.#savedManifest;
+    /** @type {(response: any, ...rest: any[]) => void} */
+    const onSuccess = (response, ...rest) => {
+      this.#savedManifest = { url: response.url, data: response.data };
+      this.#edges.replaceEdges(response.data);
+      callbacks.onSuccess(response, ...rest);
+    };
+    if (!saved) {
+      load(config, { ...callbacks, onSuccess });
+      return;
+    }
+    /** @type {(stats: any, context: any) => void} */
+    const useSaved = (stats, context) => callbacks.onSuccess({ ...saved }, stats, context, null);
+    /** @type {(error: any, context: any, details: any, stats: any) => void} */
+    const onError = (error, context, details, stats) =>
+      error.code >= 400 && error.code < 500 ? callbacks.onError(error, context, details, stats) : useSaved(stats, context);
+    const loadPolicy = { maxTimeToFirstByteMs: routerTimeoutMs, maxLoadTimeMs: 2 * routerTimeoutMs, timeoutRetry: null, errorRetry: null };
+    load({ ...config, loadPolicy }, { ...callbacks, onSuccess, onError, onTimeout: useSaved });
   }
 
   /**
@@ -144,7 +192,7 @@ export class Playback {
     this.cues = [];
     // hls.js may be in the middle of the event that led here.
     queueMicrotask(() => hls.destroy());
-    if (state !== "refused") setTimeout(() => this.#startSession(), meanDelayMs * (0.5 + Math.random()));
+    setTimeout(() => this.#startSession(), meanDelayMs * (0.5 + Math.random()));
   }
 
   /** @param {any} details hls.js's LevelDetails. */
@@ -169,7 +217,7 @@ export class Playback {
       return;
     }
     const statusCode = error.response?.code;
-    if (statusCode === 401 || statusCode === 403) this.#restartSession("refused", 0);
+    if (statusCode === 401 || statusCode === 403) this.#restartSession("refused", refusedRetryMs);
     else if (statusCode === 404) this.#restartSession("offline", offlineRetryMs);
     else this.#restartSession("connecting", offlineRetryMs / 4);
   }
@@ -186,6 +234,17 @@ export class Playback {
     this.hls.startLoad();
   }
 
+  /**
+   * hls.js loads one part per round trip, from the start of a segment. From a distant edge, that does not reach the playhead before
+   * the latency causes the next seek, and so on without a picture. The session then continues with whole segments and more time.
+   */
+  #handleLiveSeek() {
+    const isSkippingGaps = this.hls.latestLevelDetails?.fragments.some((/** @type {any} */ fragment) => fragment.gap);
+    if (isSkippingGaps || ++this.#seekCount < 2) return;
+    this.hls.lowLatencyMode = false;
+    this.hls.config.liveMaxLatencyDuration += 1;
+  }
+
   #checkProgress() {
     if (!this.hls) return;
     const now = performance.now();
@@ -197,22 +256,25 @@ export class Playback {
     } else if (hasData && video.currentTime !== this.#playhead) {
       this.state = "live";
       this.#progressedAt = now;
+      this.#seekCount = 0;
     } else if (this.state === "live" && !hasData && !this.#hasEnded) {
       this.state = "buffering";
       this.stallCount++;
     }
+    if (!hasData && video.currentTime - this.#playhead > minLiveSeekSeconds) this.#handleLiveSeek();
     this.#playhead = video.currentTime;
 
+    const playlistTimeoutMs = edgeTimeoutMs + (this.hls.lowLatencyMode ? 0 : segmentDurationMs);
     // A silent host stops the picture but not the playlists, and a new session would not help.
-    const isHostSilent = now - this.#playlistLoadedAt < edgeTimeoutMs && this.hls.latestLevelDetails?.fragments.at(-1)?.gap;
+    const isHostSilent = now - this.#playlistLoadedAt < playlistTimeoutMs && this.hls.latestLevelDetails?.fragments.at(-1)?.gap;
     if (isHostSilent) this.#progressedAt = now;
     // The timeout grows, because on a slow link each new connection costs several round trips.
-    const isEdgeSilent = now - this.#edgeSelectedAt > edgeTimeoutMs * Math.min(1 + this.#attemptCount, 4);
+    const isEdgeSilent = now - this.#edgeSelectedAt > playlistTimeoutMs + edgeTimeoutMs * Math.min(this.#attemptCount, 3);
     if (this.#hasEnded && now - this.#progressedAt > endTimeoutMs && this.hls.inFlightFragments.main.state !== "FRAG_LOADING") {
       this.#restartSession("offline", offlineRetryMs);
     } else if (now - this.#progressedAt > sessionTimeoutMs) {
       this.#restartSession("connecting", 0);
-    } else if (isEdgeSilent && !this.#hasEnded && this.#switchEdge()) {
+    } else if (isEdgeSilent && this.hls.levels.length > 0 && !this.#hasEnded && this.#switchEdge()) {
       // Requests to a silent edge never fail, so they are canceled. The buffer is kept.
       this.hls.stopLoad();
       this.hls.startLoad();
@@ -225,6 +287,20 @@ export class Playback {
     this.#attemptCount++;
     return this.#edges.advance();
   }
+}
+
+/**
+ * @param {ManifestHandler} handleManifest Receives the requests for the multivariant playlist.
+ * @returns {any} A class for hls.js's pLoader.
+ */
+function createPlaylistLoader(handleManifest) {
+  return class extends Hls.DefaultConfig.loader {
+    /** @type {(context: any, config: any, callbacks: any) => void} */
+    load(context, config, callbacks) {
+      if (context.type === "manifest") handleManifest(config, callbacks, (...rest) => super.load(context, ...rest));
+      else super.load(context, config, callbacks);
+    }
+  };
 }
 
 /**
