@@ -107,7 +107,9 @@ func (n *Node) joinBundle(own *childLink, request joinRequest, conn *wire.Conn) 
 	entry := stored.(*farChild)
 	if request.connectionIndex == 0 {
 		entry.announcement.Do(func() {
-			entry.link = own
+			if entry.link = own; request.isCongested {
+				own.connections.limiter.startWindow()
+			}
 			close(entry.isAnnounced)
 		})
 	}

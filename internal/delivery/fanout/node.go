@@ -50,7 +50,9 @@ type Node struct {
 	epoch time.Time
 	// farChildren maps the ID of a bundle to its *farChild.
 	farChildren sync.Map
-	bbrWarning  sync.Once
+	// linkAdmissions holds a *linkAdmission for each region of parents.
+	linkAdmissions sync.Map
+	bbrWarning     sync.Once
 
 	mutex     sync.Mutex
 	tree      tree

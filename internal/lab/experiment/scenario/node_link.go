@@ -21,6 +21,8 @@ type NodeLink struct {
 	LossShare float64 `yaml:"loss_share"`
 	// Mbps, unless it is 0, is the rate of a bottleneck in each direction.
 	Mbps float64 `yaml:"mbps"`
+	// MaxQueueDelay, unless it is 0, replaces the default length of that bottleneck's queue. Only tests set it.
+	MaxQueueDelay time.Duration `yaml:"-"`
 }
 
 // HasNode reports whether the side with index 0 or 1 has the node whose name, role, zone and region are labels.

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -28,6 +29,8 @@ type delayDevice struct {
 	lossShare float64
 	// mbps is 0 without a bottleneck.
 	mbps float64
+	// maxQueueDelay is 0 for maxBottleneckDelay.
+	maxQueueDelay time.Duration
 }
 
 // prepareRoutingRules lets the rules for marks precede the table of local addresses.
@@ -83,7 +86,7 @@ func (d *delayDevice) returnPackets(file *os.File, random *rand.Rand) {
 		if now := time.Now(); idleTime.Before(now) {
 			idleTime = now
 		}
-		if random.Float64() < d.lossShare || time.Until(idleTime) > maxBottleneckDelay {
+		if random.Float64() < d.lossShare || time.Until(idleTime) > cmp.Or(d.maxQueueDelay, maxBottleneckDelay) {
 			continue
 		}
 		if d.mbps > 0 {

@@ -26,7 +26,7 @@ func prepareLinks(links []scenario.NodeLink) error {
 	var sets, rules strings.Builder
 	for index, link := range links {
 		for side := range 2 {
-			device := &delayDevice{lossShare: link.LossShare, mbps: link.Mbps}
+			device := &delayDevice{lossShare: link.LossShare, mbps: link.Mbps, maxQueueDelay: link.MaxQueueDelay}
 			device.delay.Store(int64(link.RoundTrip / 2))
 			mark := delayMark + 1 + 2*index + side
 			if err := device.open(mark); err != nil {

@@ -1,0 +1,42 @@
+# HANG-610: Far viewers on a narrow link stop a show in its own region
+
+**Found by** an independent test of the core.
+
+**Symptom.** A region's egress fell to 1.1 Mbit/s behind a queue of 800 ms, with one viewer of 240p in each of two other regions. The viewer in the show's own region had 503 for 25 s,
+and 294 to 408 frames were lost. Nobody took over, because the arbiters still heard the writer.
+
+**Cause.** A grant counts for 1 s from its request, and is requested every 250 ms, so the region lease fails from a round trip of 750 ms. Two things kept the queue above that.
+The lowest rung and the headers had no limit. And each late channel probed further candidates, with eight handshakes per link, which timed out after 2 s and started again.
+
+**Fix.** `congestion.go` has both ends.
+
+- A parent gives every connection of a link one window once the round trip exceeds 450 ms, from which no edge stays current anyway. It closes a link that is still congested at the smallest window.
+- A child drops a new link after the TCP handshake if that took over 450 ms. For 10 s it then admits one link to that region per second, only into an empty queue, and asks the parent to start it with a window.
+
+## Steps
+
+One run of 30 s each, on two cores of a busy machine, with a queue of 800 ms. A cell is the longest interval and the lost frames in the shows' own region.
+
+| Change, cumulative | 1 show, 1.1 Mbit/s | 6 shows, 2 Mbit/s | What `ss` showed |
+|---|---|---|---|
+| A window from 200 ms above the minimum round trip | 5.0 s, 66 | 7.0 s, 384 | New links took the full queue for their minimum, and had no limit. |
+| An absolute threshold | 14 s | 5.0 s or more | Handshakes, and 25 connections at the smallest window. `bytes_sent` also counts what the local queue drops. |
+| No link after a slow TCP handshake | 5.0 s, 0 | 4.1 s, 84 | All candidates connected together whenever the queue fell. |
+| Links are admitted in turn, and closed at the smallest window | 1.3 s, 0 | 1.5 s, 0 | |
+| Slow growth near the congested size, and a window from a link's start | | 1.8 s, 0 | The queue stayed under 570 ms after the onset, and had reached 815. |
+
+A fluid model rejected three simpler rules of growth: by the distance to the threshold, by the time without a queue, and with a rate that follows a short round trip. Each overshot to 850 ms or more.
+With the fourth step, 20 shows on 4 Mbit/s had 1.5 s and lost no frame.
+
+**Cost.** After the link has recovered, far viewers need 4 to 5 s instead of 2 to 3. A parent measures three more connections of each busy far link every 50 ms.
+A child of an earlier release admits all links, and a parent of one has no window, so the protection is complete only after the upgrade.
+
+## What remains
+
+- **The onset.** A parent learns of the queue only after its delay, and the cluster's own messages (about 750 kbit/s from a region of three origins) slow its draining. With 3 s of queue, 8 shows on 2 Mbit/s paused
+  once for up to 4.4 s and lost 18 frames together. With 2 s of queue on 1.1 Mbit/s, before the last step, two paused for 6.5 s and lost 180.
+- **Hosts that leave meanwhile.** In `TestKnownIssueDeepQueuePausesAShowInItsOwnRegion`, hosts reach every region directly. Shows changed writers across the narrow link, origins forwarded uploads, which have no limit,
+  and the viewer had 1% of its parts (two runs on an overloaded machine). A writer that dropped late arbiters from its lease, as it does silent ones, might prevent both. That was not built.
+- **The lowest rung is not shed.** All channels behind the link are late or get 503 together, where some would fit.
+
+**Tests.** `TestFarViewersDoNotStopAShowInItsOwnRegion` runs the programs. `congestion_test.go` has the model and the rules.
