@@ -94,7 +94,7 @@ var injectedBugs = []injectedBug{{
 	promise: checker.P5, rule: "median latency too high",
 }, {
 	name:  "record without a spool",
-	edits: []sourceEdit{{"internal/archive/archiver/spool.go", "<= limit\n", "<= limit && !BUG\n"}},
+	edits: []sourceEdit{{"internal/archive/archiver/spool.go", "limit := s.getLimit()\n", "limit := choose[int64](BUG, 0, s.getLimit())\n"}},
 	fault: "{action: fail_archive, duration: 7s}", duration: 40 * time.Second, archiverCount: 1,
 	promise: checker.P6, rule: "listed part replaced by a gap",
 }}
