@@ -38,13 +38,18 @@ func (s *session) estimateLiveDate(now time.Duration) time.Time {
 }
 
 // retainRevisions returns listed, preceded by the revisions of known that the playlist has dropped and that a picture within the deadline
-// can still need. What it keeps of a cue has no holes. It modifies neither argument.
-func retainRevisions(known, listed []Cue) []Cue {
+// can still need. Each lasts until the next retained one, so it stands for those that no playlist has brought. knownAge is the media time
+// between the two playlists, and bounds how long a missed revision goes unnoticed. It modifies neither list.
+func retainRevisions(known, listed []Cue, knownAge time.Duration) []Cue {
+	if knownAge > convertSeconds(deadlineSeconds) {
+		return listed
+	}
 	for _, cue := range slices.Backward(known) {
 		oldestIndex := slices.IndexFunc(listed, func(other Cue) bool { return other.ID == cue.ID })
-		if !cue.IsSuperseded() || oldestIndex < 0 || !cue.EndDate.Equal(listed[oldestIndex].StartDate) || !cue.EndDate.After(cue.StartDate) {
+		if oldestIndex < 0 || !cue.StartDate.Before(listed[oldestIndex].StartDate) || !cue.FirstStartDate().Equal(listed[oldestIndex].FirstStartDate()) {
 			continue
 		}
+		cue.EndDate, cue.EndReason = listed[oldestIndex].StartDate, media.CueUpdated
 		isBeyondDeadline := func(later Cue) bool {
 			return later.ID == cue.ID && later.StartDate.Sub(cue.EndDate) > convertSeconds(deadlineSeconds)
 		}

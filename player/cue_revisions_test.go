@@ -1,6 +1,7 @@
 package player
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -34,22 +35,37 @@ func TestDroppedRevisionsStayUntilTheDeadline(t *testing.T) {
 	// listRevisions returns a playlist's cues when the newest revision has the given number. Each lasts 200 ms.
 	listRevisions := func(newest int) (listed []Cue) {
 		for revision := newest - 1; revision <= newest; revision++ {
-			listed = append(listed, Cue{ID: "lot", Revision: revision, StartDate: startDate.Add(time.Duration(revision) * media.PartTarget)})
+			offset := time.Duration(revision) * media.PartTarget
+			listed = append(listed, Cue{ID: "lot", Revision: revision, StartDate: startDate.Add(offset), Duration: media.DefaultCueDuration - offset})
 		}
 		listed[0].EndDate, listed[0].EndReason = listed[1].StartDate, media.CueUpdated
 		return listed
 	}
 	var known []Cue
 	for newest := 2; newest <= 40; newest++ {
-		known = retainRevisions(known, listRevisions(newest))
+		known = retainRevisions(known, listRevisions(newest), media.PartTarget)
 	}
 	require.Len(t, known, 17)
 	for index, cue := range known {
 		require.Equal(t, 24+index, cue.Revision)
 	}
-	require.Equal(t, known, retainRevisions(known, listRevisions(40)))
-	require.Equal(t, listRevisions(43), retainRevisions(known, listRevisions(43)), "playlists were missed")
-	require.Empty(t, retainRevisions(known, nil))
+	require.Equal(t, known, retainRevisions(known, listRevisions(40), 0))
+	require.Equal(t, listRevisions(56), retainRevisions(known, listRevisions(56), 16*media.PartTarget), "playlists were missed beyond the deadline")
+	require.Empty(t, retainRevisions(known, nil, media.PartTarget))
+	restarted := []Cue{{ID: "lot", Revision: 1, StartDate: startDate.Add(9 * time.Second), Duration: media.DefaultCueDuration}}
+	require.Equal(t, restarted, retainRevisions(known, restarted, time.Second), "another cue has the ID")
+
+	// On a slow link, each playlist follows two revisions that none has listed.
+	for newest := 44; newest <= 80; newest += 4 {
+		known = retainRevisions(known, listRevisions(newest), 4*media.PartTarget)
+	}
+	for frameRevision, expected := range map[int]int{65: 64, 66: 64, 67: 67, 68: 68, 70: 68, 78: 76, 79: 79, 80: 80} {
+		date := startDate.Add(time.Duration(frameRevision) * media.PartTarget)
+		active := slices.DeleteFunc(slices.Clone(known), func(cue Cue) bool { return !cue.IsActiveAt(date) })
+		require.Len(t, active, 1, frameRevision)
+		require.Equal(t, expected, active[0].Revision, frameRevision)
+	}
+	require.Len(t, known, 9)
 }
 
 func TestPriceIsOmittedUntilItsFrame(t *testing.T) {

@@ -160,7 +160,11 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 		s.bitrateCeiling, s.playlistRequestTime = answered.bitrateCeiling, max(s.playlistRequestTime, answered.requestTime)
 		s.canPredict, s.fetchResumeTime, s.refusalStatus = !playlist.lastPart().IsGap, 0, 0
 	}
-	s.playlist, s.playlistRung, s.knownCues = playlist, answered.rung, retainRevisions(s.knownCues, playlist.Cues)
+	var knownAge time.Duration
+	if !isFirst {
+		knownAge = playlist.lastPart().Date - s.playlist.lastPart().Date
+	}
+	s.playlist, s.playlistRung, s.knownCues = playlist, answered.rung, retainRevisions(s.knownCues, playlist.Cues, knownAge)
 	s.collectCues(now, playlist.Cues)
 	s.reconcileQueue()
 	if order > 0 {

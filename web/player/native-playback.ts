@@ -173,7 +173,7 @@ export class NativePlayback implements Playback {
 
   #adoptShowState(show: ShowState, upstreamDelayMs: number): void {
     const video = this.#video;
-    show.cues = retainRevisions(this.#show?.cues ?? [], show.cues);
+    if (this.#show) show.cues = retainRevisions(this.#show.cues, show.cues, show.endDate - this.#show.endDate);
     [this.#show, this.#showRequestTime] = [show, this.#requestTime];
     const liveDate = show.endDate + show.sourceDelayMs + upstreamDelayMs;
     // The playlist that waited least gives the best estimate.

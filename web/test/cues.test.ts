@@ -36,10 +36,18 @@ test("a price keeps its frame after the playlist has dropped its revision", () =
   const buildRevision = (price: number) => ({ ...deal, startDate: 20000 + 200 * price, attributes: { price: `${price}` } });
   const listRevisions = (price: number) => [{ ...buildRevision(price - 1), endDate: 20000 + 200 * price, endReason: "updated" }, buildRevision(price)];
   let known: ListedCue[] = [];
-  for (let price = 1; price <= 40; price++) known = retainRevisions(known, listRevisions(price));
+  for (let price = 1; price <= 40; price++) known = retainRevisions(known, listRevisions(price), 200);
   assert.equal(known.length, 17);
   assert.deepEqual([25100, 26100].map((frameDate) => selectCues(known, frameDate, 28000)[0].attributes.price), ["25", "30"]);
-  assert.deepEqual(retainRevisions(known, listRevisions(43)), listRevisions(43));
+  assert.deepEqual(retainRevisions(known, listRevisions(56), 3200), listRevisions(56));
+  const restarted = [{ ...deal, firstStartDate: 29000, startDate: 29000 }];
+  assert.deepEqual(retainRevisions(known, restarted, 1000), restarted);
+
+  // On a slow link, each playlist follows two revisions that none has listed.
+  for (let price = 44; price <= 80; price += 4) known = retainRevisions(known, listRevisions(price), 800);
+  const listPrices = (framePrice: number) => selectCues(known, 20000 + 200 * framePrice, 36000).map((cue) => cue.attributes.price).join();
+  assert.deepEqual([65, 66, 67, 68, 70, 78, 79, 80].map(listPrices), ["64", "64", "67", "68", "68", "76", "79", "80"]);
+  assert.equal(known.length, 9);
 });
 
 test("a cue that sold out stays briefly, and a withdrawn one does not", () => {

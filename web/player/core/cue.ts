@@ -33,13 +33,16 @@ function decodeText(text: string): string {
 
 /**
  * Returns listed, preceded by the revisions of known that the playlist has dropped and that a picture within the deadline can
- * still need. What it keeps of a cue has no holes.
+ * still need. Each lasts until the next retained one, so it stands for those that no playlist has brought. knownAgeMs is the
+ * media time between the two playlists, and bounds how long a missed revision goes unnoticed.
  */
-export function retainRevisions(known: ListedCue[], listed: ListedCue[]): ListedCue[] {
+export function retainRevisions(known: ListedCue[], listed: ListedCue[], knownAgeMs: number): ListedCue[] {
+  if (knownAgeMs > 1000 * deadline) return listed;
   return known.reduceRight((retained, cue) => {
-    const later = retained.filter(({ id }) => id === cue.id);
-    const isContinued = cue.endReason === "updated" && cue.endDate === later[0]?.startDate && cue.endDate > cue.startDate;
-    return isContinued && later.every(({ startDate }) => startDate - cue.endDate <= 1000 * deadline) ? [cue, ...retained] : retained;
+    const later = retained.filter(({ id, firstStartDate }) => id === cue.id && firstStartDate === cue.firstStartDate);
+    const endDate = later[0]?.startDate;
+    const isNeeded = endDate > cue.startDate && later.every(({ startDate }) => startDate - endDate <= 1000 * deadline);
+    return isNeeded ? [{ ...cue, endDate, endReason: "updated" }, ...retained] : retained;
   }, listed);
 }
 

@@ -75,7 +75,7 @@ export function adoptPlaylist(session: Session, now: Duration, reload: Reload, p
     return;
   }
   if (order > 0) recordNewPart(session, now, reload, playlist);
-  playlist.cues = retainRevisions(previous?.cues ?? [], playlist.cues);
+  if (previous) playlist.cues = retainRevisions(previous.cues, playlist.cues, (playlist.lastPart.date - previous.lastPart.date) / millisecond);
   const joined: JoinedSession = Object.assign(session, { playlist, playlistRung: reload.rung });
   reconcileQueue(joined);
   if (order > 0) {
