@@ -27,6 +27,8 @@ type SourceSegment struct {
 	IsMediaLost bool
 	// IsUnproven reports that the last records are from one store's disk, and may never have been committed.
 	IsUnproven bool
+	// IsClosed reports that the next record of the timeline starts another segment. media.Header.EndsSegment is unset before an unpredicted keyframe.
+	IsClosed bool
 }
 
 // Descriptor has what decides whether a recording needs a SourceSegment.
@@ -66,7 +68,7 @@ func (s SourceSegment) buildSegment() *Segment {
 		Format: &Format{InitID: first.InitID, Ladder: first.Ladder, InitSections: first.InitSections}, Captions: media.ListDisplayedCaptions(s.Records...),
 	}
 	for _, record := range s.Records {
-		segment.Duration, segment.IsReplaceable = segment.Duration+record.Duration, !record.EndsSegment
+		segment.Duration, segment.IsReplaceable = segment.Duration+record.Duration, !record.EndsSegment && !s.IsClosed
 	}
 	return segment
 }

@@ -143,9 +143,14 @@ func (a *assembler) usePending(key segmentKey, channelID uint64) *pendingSegment
 func (s *pendingSegment) toTaken() takenSegment {
 	return takenSegment{
 		archive.RecordingID{ChannelID: s.channelID, BroadcastID: s.records[0].BroadcastID},
-		archive.SourceSegment{Records: slices.Clone(s.records), PreviousSequence: s.previousSequence},
+		archive.SourceSegment{Records: slices.Clone(s.records), PreviousSequence: s.previousSequence, IsClosed: s.isClosed()},
 		s.isLate,
 	}
+}
+
+// isClosed returns archive.SourceSegment.IsClosed.
+func (s *pendingSegment) isClosed() bool {
+	return s.successor != nil && s.successor.Timeline == s.timeline && s.successor.Index == s.records[len(s.records)-1].Index+1
 }
 
 // takeHistory returns, once after hasHistory was set, what take would return if every pending segment were complete.
@@ -182,7 +187,7 @@ func (s *pendingSegment) hasAllRecords(now time.Time) bool {
 			return false
 		}
 	}
-	return !isCut || endsTimeline || s.successor != nil && s.successor.Index == last.Index+1
+	return !isCut || endsTimeline || s.isClosed()
 }
 
 func (s *pendingSegment) listMissingPayloads(recordedRungs media.RungSet) (requests []payloadRequest) {

@@ -99,6 +99,7 @@ func (c *chunk) visitFields(f *codec.Fields) {
 		codec.Uint(f, 3, &segment.PreviousSequence)
 		f.Bool(4, &segment.IsMediaLost)
 		f.Bool(5, &segment.IsUnproven)
+		f.Bool(6, &segment.IsClosed)
 		if f.IsDecoding() && len(segment.Records) == 0 {
 			f.Fail("a segment has no record")
 		}

@@ -173,6 +173,7 @@ func (c *writtenChannel) takeDueSegments(now time.Time, isUrgent bool) (taken []
 			id:            archive.RecordingID{ChannelID: c.channel.ID, BroadcastID: records[0].BroadcastID},
 			SourceSegment: archive.SourceSegment{Records: slices.Clone(records), PreviousSequence: segment.previousSequence},
 		}
+		result.IsClosed = segment.isClosed && len(records) == len(segment.records)
 		continuesChunk := len(open.Segments) > 0 && open.isContinuedBy(result)
 		isOld := heldDuration >= delay || c.tail == nil && heldDuration >= historySpoolDelay && media.TicksToDuration(newerTicks) >= spoolDelay
 		if !isOld && (!isUrgent || !c.isWithdrawn) && (!continuesChunk || !segment.isClosed) {

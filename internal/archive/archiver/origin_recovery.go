@@ -40,7 +40,8 @@ func readSegment(tail *replication.StoredTail, segment *takenSegment) bool {
 		}
 		segment.Records[index] = record
 	}
-	segment.IsMediaLost, segment.IsUnproven = false, segment.Records[len(segment.Records)-1].Index >= tail.CommittedCount
+	lastIndex := segment.Records[len(segment.Records)-1].Index
+	segment.IsMediaLost, segment.IsUnproven, segment.IsClosed = false, lastIndex >= tail.CommittedCount, segment.IsClosed && lastIndex+1 < tail.CommittedCount
 	return true
 }
 
