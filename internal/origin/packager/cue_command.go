@@ -22,7 +22,7 @@ var (
 	ErrCueOrderUnknown = errors.New("the order of two updates is unknown")
 	// ErrCueOutcomeUnknown refuses an update that may repeat one which has taken effect.
 	ErrCueOutcomeUnknown = errors.New("the outcome of an earlier attempt is unknown")
-	// ErrCueChangeDelayed refuses an update that has reached its control node before the cue's end, and the writer after the cue's last event.
+	// ErrCueChangeDelayed refuses an update or an end that has reached its control node before the cue's end, and the writer after the cue's last event.
 	ErrCueChangeDelayed = errors.New("the cluster has delayed the update beyond the cue's expiry")
 )
 
@@ -89,6 +89,15 @@ func (d commandDates) mayBeLate(cue *media.Cue) bool {
 	return d.isInTime(cue) && !cue.IsRunningAt(d.proven) && !cue.IsRunningAt(d.record)
 }
 
+// isDelayed reports whether a request that can have arrived before the planned end of cue follows the cue's last event.
+func (d commandDates) isDelayed(cue *media.Cue) bool {
+	return cue.Tracking.HasExpired && !d.request.IsZero() && cue.IsRunningAt(d.request)
+}
+
+func newDelayedChangeError(cue *media.Cue) error {
+	return fmt.Errorf("%w: cue %q ended at %s without it", ErrCueChangeDelayed, cue.ID, cue.PlannedEndDate().Format(time.RFC3339Nano))
+}
+
 func newUnknownArrivalError(cue *media.Cue) error {
 	return fmt.Errorf("%w: the request may have arrived after cue %q ended at %s", ErrCueOrderUnknown, cue.ID, cue.PlannedEndDate().Format(time.RFC3339Nano))
 }
@@ -143,6 +152,8 @@ func (l cueList) applyCommand(command CueCommand, dates commandDates) (cueList, 
 		return nil, fmt.Errorf("%w: no cue has the ID %q", ErrCueNotRunning, command.ID)
 	case command.Action == CueUpdate:
 		return l.updateCue(index, command, dates)
+	case dates.isDelayed(&l[index]):
+		return nil, newDelayedChangeError(&l[index])
 	case dates.mayBeLate(&l[index]):
 		return nil, newUnknownArrivalError(&l[index])
 	case dates.isInTime(&l[index]):
@@ -196,8 +207,8 @@ func (l cueList) updateCue(index int, command CueCommand, dates commandDates) (c
 		return nil, fmt.Errorf("%w: sequence is %d, expected above %d, which an update of cue %q has had", ErrCueConflict, command.Sequence, tracking.Sequence, current.ID)
 	case command.Sequence == 0 && slices.Equal(next.Attributes, current.Attributes): // Only a revision takes a sequence to etcd.
 		return nil, nil
-	case tracking.HasExpired && current.IsRunningAt(dates.request):
-		return nil, fmt.Errorf("%w: cue %q ended at %s without it", ErrCueChangeDelayed, current.ID, current.PlannedEndDate().Format(time.RFC3339Nano))
+	case dates.isDelayed(current):
+		return nil, newDelayedChangeError(current)
 	case !dates.isInTime(current):
 		return nil, fmt.Errorf("%w: cue %q ended at %s", ErrCueNotRunning, current.ID, current.EffectiveEndDate().Format(time.RFC3339Nano))
 	case dates.mayBeLate(current):

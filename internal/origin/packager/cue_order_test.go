@@ -156,6 +156,18 @@ func TestEndAfterThePlannedOneLeavesTheCueExpired(t *testing.T) {
 	}
 }
 
+func TestTimelyEndThatFollowsTheExpiryIsRefused(t *testing.T) {
+	s := startSimulatorWithCue(t, "DURATION=6", "PRICE=1")
+	s.runFor(12 * time.Second)
+	timely := sellOut
+	timely.RequestAge = 7 * time.Second
+	require.ErrorIs(t, decideCommand(t, s, timely).Err, packager.ErrCueChangeDelayed)
+	timely.RequestAge, timely.AgeUncertainty = 0, 8*time.Second // Its control node was paused.
+	require.ErrorIs(t, decideCommand(t, s, timely).Err, packager.ErrCueChangeDelayed)
+	require.NoError(t, decideCommand(t, s, sellOut).Err)
+	require.Equal(t, []string{"cue.started 1", "cue.ended expired 1"}, listCueEvents(s))
+}
+
 func TestCueThatHasJustRunOutExpiresWithItsBroadcast(t *testing.T) {
 	s := startSimulatorWithCue(t, "DURATION=2", "PRICE=1")
 	s.runFor(2500 * time.Millisecond)
