@@ -1,7 +1,6 @@
 package packager_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +19,15 @@ func TestNewTimelineTakesTheCaptionsOfALostRecordOnlyIfItIsNewerThanEtcds(t *tes
 	record := &previous.lastRecord().Header
 	known := []media.Caption{{ID: 2, Text: "shown", StartDate: epoch.Add(15 * time.Second), Duration: time.Second}}
 
-	for expectedText, position := range map[string]media.Position{"scheduled": {}, "shown": record.Position} {
+	type displayedCaption struct {
+		text      string
+		startDate time.Time
+		isResumed bool
+	}
+	for position, expected := range map[media.Position][]displayedCaption{
+		{}:              {{"shown", record.Captions[0].StartDate, true}, {"scheduled", scheduled.StartDate, false}},
+		record.Position: {{"shown", known[0].StartDate, false}},
+	} {
 		for _, loadingDelay := range []time.Duration{0, 3 * time.Second} {
 			now := epoch
 			p, err := packager.New(packager.Config{
@@ -40,9 +47,11 @@ func TestNewTimelineTakesTheCaptionsOfALostRecordOnlyIfItIsNewerThanEtcds(t *tes
 					records = append(records, output.Record)
 				}
 			}
-			displayed := slices.DeleteFunc(media.ListDisplayedCaptions(records...), func(caption media.Caption) bool { return caption.IsResumed })
-			require.Len(t, displayed, 1)
-			require.Equal(t, expectedText, displayed[0].Text)
+			var displayed []displayedCaption
+			for _, caption := range media.ListDisplayedCaptions(records...) {
+				displayed = append(displayed, displayedCaption{caption.Text, caption.StartDate, caption.IsResumed})
+			}
+			require.Equal(t, expected, displayed)
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -100,8 +99,9 @@ func (a Auditor) auditChannel(ctx context.Context, channel admin.ArchivedChannel
 			})
 		}
 		baseURL := fmt.Sprintf("%s/replay/%s/%s/", a.Cluster.PlaybackURL, currentName, broadcast.ID)
+		var endsWithCaption bool
 		if len(broadcast.Rungs) > 0 {
-			if replay.Captions, err = fetchCaptions(ctx, baseURL); err != nil {
+			if replay.Captions, endsWithCaption, err = fetchCaptions(ctx, baseURL); err != nil {
 				return fmt.Errorf("read the captions of broadcast %s of channel %s: %w", broadcast.ID, channel.Name, err)
 			}
 		}
@@ -109,7 +109,7 @@ func (a Auditor) auditChannel(ctx context.Context, channel admin.ArchivedChannel
 		for _, rung := range broadcast.Rungs {
 			group.Go(func() error {
 				replay := history.Replay{Channel: replay.Channel, BroadcastID: replay.BroadcastID, StartTime: replay.StartTime, Rung: rung}
-				return a.auditRung(ctx, baseURL, replay)
+				return a.auditRung(ctx, baseURL, replay, endsWithCaption)
 			})
 		}
 		if err := group.Wait(); err != nil {
@@ -134,7 +134,7 @@ func fetchPlaylist(ctx context.Context, location *url.URL) (*m3u8.Playlist, erro
 	})
 }
 
-func (a Auditor) auditRung(ctx context.Context, baseURL string, replay history.Replay) error {
+func (a Auditor) auditRung(ctx context.Context, baseURL string, replay history.Replay, endsWithCaption bool) error {
 	location, err := url.Parse(baseURL + "index.m3u8")
 	if err != nil {
 		return err
@@ -155,10 +155,7 @@ func (a Auditor) auditRung(ctx context.Context, baseURL string, replay history.R
 	if playlist, err = fetchPlaylist(ctx, variant); err != nil {
 		return err
 	}
-	for _, segment := range playlist.Segments {
-		if !segment.IsGap && strings.Contains(path.Base(segment.URI), "gap-") { // The gray picture below a last caption is neither media nor a mark.
-			continue
-		}
+	for _, segment := range trimCaptionBackground(playlist.Segments, endsWithCaption) {
 		reported := replay
 		// A replay lists another rung where this one has a gap.
 		if reported.IsGap = segment.IsGap || path.Dir(segment.URI) != replay.Rung; !reported.IsGap {
