@@ -107,6 +107,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 	config.InheritedCues, config.InheritedLadder, config.FirstDiscontinuityCount = writer.Cues, writer.Ladder, writer.FirstDiscontinuityCount
 	config.MaxBitrate, config.FencedDuration = service.config.MaxChannelBitrate, writer.FencedDuration
 	config.FindLostRecord, config.WasHostAway, config.InheritedSource = writer.NewestLoaded, writer.IsHostAway, writer.Source
+	config.ListLostRecords = writer.ListLostRecords
 	config.InheritedCaptions, config.InheritedCaptionPosition, config.PreviousEndSequence = writer.Captions, writer.GetCaptionPosition(), writer.EndSequence
 	config.MaxFirstFrameAge = partlog.StateRetention // An older frame may precede an end that etcd no longer has.
 	config.Clocks = packager.WriterClocks{NodeName: service.config.Self.Name, Offsets: writer.ClockOffsets, ReadStep: func() time.Duration {

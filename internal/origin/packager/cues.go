@@ -159,7 +159,7 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 		if changed != nil {
 			err = p.checkOrder(cues, pending, now)
 		}
-		if changed != nil && undone != nil && undone.Revision > 1 { // Viewers may have seen its updates too.
+		if changed != nil && undone != nil { // Viewers may have seen updates too, also in records that no store has kept.
 			changed[len(changed)-1].Tracking.SkippedRevisionCount = (undone.Revision/media.RevisionReserve + 1) * media.RevisionReserve
 		}
 		if err == nil {
@@ -192,16 +192,17 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 // findUndoneCue returns the newest revision that a lost timeline had of the cue whose start command repeats, if that start would still run at
 // date, or nil. Viewers may have seen its date range, whose ID must keep its start date.
 func (p *Packager) findUndoneCue(command CueCommand, date time.Time) *media.Cue {
-	lost := p.findLostRecord()
-	if lost == nil || command.Action != CueStart {
+	if command.Action != CueStart || p.config.ListLostRecords == nil {
 		return nil
 	}
-	index := cueList(lost.Cues).findNewest(command.ID)
 	duration, _ := command.ParseTotalDuration() // The command is valid.
-	if index < 0 || cueList(lost.Cues).checkRepeatedStart(index, command.Cue) != nil || !date.Before(lost.Cues[index].FirstStartDate().Add(duration)) {
-		return nil
+	for _, lost := range p.config.ListLostRecords() {
+		index := cueList(lost.Cues).findNewest(command.ID)
+		if index >= 0 && cueList(lost.Cues).checkRepeatedStart(index, command.Cue) == nil && date.Before(lost.Cues[index].FirstStartDate().Add(duration)) {
+			return &lost.Cues[index]
+		}
 	}
-	return &lost.Cues[index]
+	return nil
 }
 
 // RecordRequestDelay reports that a fault may have kept control nodes' requests from the packager until now.

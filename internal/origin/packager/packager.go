@@ -43,6 +43,9 @@ type Config struct {
 	// WasHostAway reports that the previous timeline ended in gaps.
 	FindLostRecord func() *media.Header
 	WasHostAway    bool
+	// ListLostRecords, unless it is nil, returns the newest loaded part or gap of each earlier timeline of the broadcast, newest first. Unlike
+	// FindLostRecord, it serves a timeline's later writers too.
+	ListLostRecords func() []*media.Header
 	// PreviousEndSequence is above the sequence numbers of earlier broadcasts' parts and gaps, which FindLostRecord may return too.
 	PreviousEndSequence uint64
 	Clocks              WriterClocks

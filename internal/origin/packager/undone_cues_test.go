@@ -12,10 +12,16 @@ import (
 
 // startLaterTimeline returns a function that decides commands in a new timeline, which inherits the given cues and loads lost, unless that is nil.
 func startLaterTimeline(t *testing.T, previous *simulator, inherited []media.Cue, lost *media.Header) func(packager.CueCommand) media.Cue {
-	now := previous.now.Add(3 * time.Second)
-	p, err := packager.New(packager.Config{
-		FirstSequence: 9000, InheritedLadder: previous.lastRecord().Ladder, InheritedCues: inherited, FindLostRecord: func() *media.Header { return lost },
-	}, now)
+	config := packager.Config{FirstSequence: 9000, InheritedLadder: previous.lastRecord().Ladder, InheritedCues: inherited}
+	if lost != nil {
+		config.FindLostRecord, config.ListLostRecords = func() *media.Header { return lost }, func() []*media.Header { return []*media.Header{lost} }
+	}
+	return startLaterWriter(t, config, previous.now.Add(3*time.Second))
+}
+
+// startLaterWriter returns a function that decides commands in a Packager without an encoder.
+func startLaterWriter(t *testing.T, config packager.Config, now time.Time) func(packager.CueCommand) media.Cue {
+	p, err := packager.New(config, now)
 	require.NoError(t, err)
 	now = now.Add(2 * time.Second)
 	p.Tick(now)
@@ -47,6 +53,19 @@ func TestRepeatedStartRestoresTheDateRangeThatANewTimelineHasUndone(t *testing.T
 		require.Equal(t, test.isRestored, started.IsSameRevision(undone), name)
 		require.Equal(t, test.isRestored, runCommand(buildSequencedBid(2)).Revision == media.RevisionReserve+2, name)
 	}
+}
+
+func TestLaterWriterRestoresTheDateRangeOfAnyLoadedTimeline(t *testing.T) {
+	previous := startSimulatorWithCue(t, "DURATION=60", "PRICE=1")
+	oldest := &previous.lastRecord().Header
+	later := newSimulator(t, getDefaultSettings())
+	later.runFor(3 * time.Second)
+	last := &later.lastRecord().Header
+	config := packager.Config{Last: last, ListLostRecords: func() []*media.Header { return []*media.Header{last, oldest} }}
+	runCommand := startLaterWriter(t, config, later.now)
+	started := runCommand(packager.CueCommand{Cue: buildCue(oldest.Cues[0].ID, "DURATION=60", "PRICE=1")})
+	require.True(t, started.IsSameRevision(oldest.Cues[0]))
+	require.Equal(t, media.RevisionReserve+2, runCommand(buildSequencedBid(2)).Revision, "viewers may have seen a revision 2")
 }
 
 func TestKnownIssueRepeatedChangeAltersAListedDateRange(t *testing.T) {

@@ -100,6 +100,9 @@ func (o observer) OnHistoryLoaded(log *partlog.Writer, records []*media.Record) 
 		if newest := writer.NewestLoaded(); !isOwn && record.Kind != media.KindEnd && (newest == nil || newest.IsBefore(record.Position)) {
 			writer.newestLoaded.Store(new(record.Header))
 		}
+		if record.Kind != media.KindEnd {
+			writer.addLostRecord(&record.Header)
+		}
 	}
 }
 

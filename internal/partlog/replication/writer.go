@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"vaselka/internal/cluster/topology"
@@ -35,6 +36,7 @@ type Writer struct {
 	done                      chan struct{}
 	err                       error
 	newestLoaded              atomic.Pointer[media.Header]
+	lostRecords               atomic.Pointer[[]*media.Header]
 	successor                 atomic.Pointer[topology.Node]
 	unrecordedEvents          atomic.Pointer[[]media.Event]
 }
@@ -68,6 +70,26 @@ func (w *Writer) Committed() <-chan *media.Header { return w.committed }
 
 // NewestLoaded returns the newest header of a part or gap that has been loaded from before the writer started, or nil.
 func (w *Writer) NewestLoaded() *media.Header { return w.newestLoaded.Load() }
+
+// ListLostRecords returns the newest loaded header of each earlier timeline of the broadcast, newest first.
+func (w *Writer) ListLostRecords() []*media.Header {
+	if headers := w.lostRecords.Load(); headers != nil {
+		return *headers
+	}
+	return nil
+}
+
+// addLostRecord passes a loaded part or gap to ListLostRecords. Only one goroutine may call it.
+func (w *Writer) addLostRecord(header *media.Header) {
+	isSameTimeline := func(known *media.Header) bool { return known.Timeline == header.Timeline }
+	isAsNew := func(known *media.Header) bool { return isSameTimeline(known) && known.Index >= header.Index }
+	if header.Timeline == w.Timeline || header.BroadcastID != w.BroadcastID() || slices.ContainsFunc(w.ListLostRecords(), isAsNew) {
+		return
+	}
+	headers := append(slices.DeleteFunc(slices.Clone(w.ListLostRecords()), isSameTimeline), new(*header))
+	slices.SortFunc(headers, func(a, b *media.Header) int { return b.Position.Compare(a.Position) })
+	w.lostRecords.Store(&headers)
+}
 
 // ListUnrecordedEvents returns the committed events that etcd may lack, in order.
 func (w *Writer) ListUnrecordedEvents() []media.Event {
