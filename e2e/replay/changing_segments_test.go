@@ -3,7 +3,6 @@
 package replay
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -46,23 +45,4 @@ func TestHLSJSFollowsAReplayWhoseGapIsFilled(t *testing.T) {
 	_, playlist := harness.FetchURL(t, playlistURL)
 	require.NotContains(t, playlist, "#EXT-X-GAP")
 	require.Len(t, decodeIndexes(t, "-i "+strings.TrimSpace(playlistURL), nil), 20*frameRate)
-}
-
-func TestStockPlayersSeekWithinALongGroupOfPictures(t *testing.T) {
-	t.Parallel()
-	s := startShow(t)
-	s.addCounter(24, fmt.Sprint("-sc_threshold 0 -g ", 8*frameRate), 72)
-	s.writeEnd()
-	harness.WaitForAnswer(t, s.formatURL("index.m3u8"), http.StatusOK, "")
-	for _, player := range []stockPlayer{
-		{"hls.js", stockPlayers[0].scriptPath, strings.Replace(stockPlayers[0].start, "new Hls()", "new Hls({ maxBufferLength: 1, maxMaxBufferLength: 1 })", 1)},
-		{"Shaka", stockPlayers[1].scriptPath, strings.Replace(stockPlayers[1].start, "await", `player.configure("streaming.bufferingGoal", 1); await`, 1)},
-	} {
-		t.Run(player.name, func(t *testing.T) {
-			page := player.openPage(t, s.formatURL(""))
-			harness.WaitForScript(t, page, "shown.length > 0")
-			runScript(t, page, "video.pause(), video.currentTime = 20.51")
-			harness.WaitForScript(t, page, fmt.Sprintf("!video.seeking && Math.abs(readIndex() - %v) < 3", 20.5*frameRate))
-		})
-	}
 }

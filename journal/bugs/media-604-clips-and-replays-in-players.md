@@ -29,17 +29,17 @@ A growing replay without audio gets silence, because audio may follow. ffmpeg's 
 | How it showed | Fix | Test |
 |---|---|---|
 | A filled gap or a lengthened segment got another URI under its number, and hls.js reported `levelParsingError`. | The index marks a segment that was cut short or has replaced another. A browser's growing playlist lists those and the missing ones as `current-N`, which redirects to the present name. | `TestHLSJSFollowsAReplayWhoseGapIsFilled`, `TestFilledGapAndLengthenedSegmentKeepTheirURIs` |
-| With keyframes 8 s apart, a seek in hls.js and Shaka showed no picture of its target. | A final playlist lists a group of pictures as one segment, whose bytes are those of the live segments. | `TestStockPlayersSeekWithinALongGroupOfPictures`, `TestFinalPlaylistListsAGroupOfPicturesAsOneSegment` |
 
 Serving the present bytes under a stable name was rejected: all media has one ETag behind a CDN, so the gray picture would be revalidated for ever. hls.js ignores a change of the query, but the CDN recipes drop that from
 the cache key. The first browser test passed without the fix, because a gap makes hls.js load the backup's playlist, and that came after the fill.
 
-A redirect costs a round trip to the edge. A seek into a group downloads all of it, and an edge caches its bytes twice. A fill that adds a discontinuity, or precedes the recording's first segment, still changes the playlist.
+A redirect costs a round trip to the edge. A fill that adds a discontinuity, or precedes the recording's first segment, still changes the playlist.
 
 **Remains.** Each has a `TestKnownIssue` test.
 - Shaka skips the first 5 s of a growing replay. [`EVENT`](../replay.md#what-a-player-reads) cures that, and stops it at the end of the list. Without it, Shaka's window is as long as the playlist and moves with its clock, whatever the playlist says.
   A lead-in of gaps would absorb the skip, but shift every other player's times, and was not built.
-- A growing playlist has no groups. It would have to withhold each until the next keyframe, and keep a target duration of 12 s in case one follows, so every stock player would trail by about 36 s.
+- With keyframes 8 s apart, hls.js and Shaka show no new picture from a seek until the next keyframe. Commit 14b99b0f listed each group of pictures of a final playlist as one segment, which cured that, and
+  [was undone](media-604-groups-fail-in-upgrades.md). A growing playlist would have to withhold each group until the next keyframe, and keep a target duration of 12 s, so every stock player would trail by about 36 s.
 
 Shaka stopped after a backward seek across a gap in one of four runs, and the cause is unknown.
 

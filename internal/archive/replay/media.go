@@ -40,11 +40,8 @@ func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, r
 	if err != nil {
 		return nil, err
 	}
-	switch request.kind {
-	case kindCurrentSegment, kindCurrentCaptions:
+	if request.kind == kindCurrentSegment || request.kind == kindCurrentCaptions {
 		return redirectToSegment(recording, segment, request)
-	case kindGroup:
-		return s.loadGroup(ctx, recording, request)
 	}
 	if request.segmentName != getSegmentName(segment) && request.kind != kindInit {
 		return nil, errNotRecorded
@@ -52,20 +49,16 @@ func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, r
 	if request.kind == kindCaptions {
 		return s.loadCaptions(ctx, recording, segment)
 	}
-	whole, err := s.loadSource(ctx, recording.ID, segment, findSource(segment, request.rung), request.kind, request.silence)
+	selected := source{request.rung, segment.FindInitSection(request.rung), segment.FindExtent(request.rung)}
+	whole, err := s.loadSource(ctx, recording.ID, segment, selected, request.kind, request.silence)
 	if err != nil {
 		return nil, err
 	}
-	return s.selectMediaRange(whole, segment, request), nil
-}
-
-// selectMediaRange returns the requested range of whole, and counts its share of segment's duration as replayed.
-func (s *Service) selectMediaRange(whole *httpserver.Response, segment *archive.Segment, request *request) *httpserver.Response {
-	response, isCounted := whole.SelectRange(request.Range), request.kind == kindSegment || request.kind == kindInBandSegment || request.kind == kindGroup
-	if isCounted && !request.IsHead && response.Status() < http.StatusBadRequest {
-		s.usage.addSegment(request.id.ChannelID, segment, response.BodySize(), whole.BodySize(), time.Now())
+	response := whole.SelectRange(request.Range)
+	if (request.kind == kindSegment || request.kind == kindInBandSegment) && !request.IsHead && response.Status() < http.StatusBadRequest {
+		s.usage.addSegment(recording.ID.ChannelID, segment, response.BodySize(), whole.BodySize(), time.Now())
 	}
-	return response
+	return response, nil
 }
 
 // mayChangeName reports whether a playlist that grows has listed, or may yet list, other media under the segment's number.

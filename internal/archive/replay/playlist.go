@@ -118,12 +118,7 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 				return nil, nil, err
 			}
 		}
-		if writer.keepsNames = request.playsGaps && !request.isInBand; isRenumbered && !request.isInBand {
-			var err error
-			if writer.joinsGroups, err = hasDependentSegments(ctx, recording, listed); err != nil {
-				return nil, nil, err
-			}
-		}
+		writer.keepsNames = request.playsGaps && !request.isInBand
 		writer.isGapPlayed = func(segment *archive.Segment, initSection []byte) bool {
 			if segment.Number < firstPlayedNumber || segment.IsMissing || segment.IsSpare() {
 				return false
@@ -131,7 +126,6 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 			_, err := s.loadPlaceholder(ctx, initSection)
 			return err == nil
 		}
-		var previous *archive.Segment
 		for segment, err := range recording.Segments(ctx, listed.firstNumber, listed.endNumber) {
 			if err != nil {
 				return nil, nil, err
@@ -139,17 +133,15 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 			if isRenumbered && segment.IsSpare() {
 				continue
 			}
-			if previous == nil {
+			if writer.previous == nil {
 				writer.appendHead(recording, segment, listed.isFinal)
 			} else if isRenumbered && segment.FollowsOmission {
-				mark := *previous
+				mark := *writer.previous
 				mark.Date, mark.Extents = mark.GetEndDate(), nil
-				writer.addSegment(&mark)
+				writer.appendSegment(&mark)
 			}
-			writer.addSegment(segment)
-			previous = segment
+			writer.appendSegment(segment)
 		}
-		writer.appendGroup()
 		var cues []media.Cue
 		if rung.Name != hls.CaptionsName {
 			var err error
@@ -167,10 +159,8 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 type playlistWriter struct {
 	rung     media.Rung
 	isInBand bool
-	// keepsNames gives each number one URI, whatever replaces its segment. joinsGroups lists a segmentGroup as one segment.
-	keepsNames, joinsGroups bool
-	// group has the segments that text still lacks.
-	group segmentGroup
+	// keepsNames gives each number one URI, whatever replaces its segment.
+	keepsNames bool
 	// isGapPlayed reports that a gap gets no mark.
 	isGapPlayed func(segment *archive.Segment, initSection []byte) bool
 	// audio is the last audio format so far. silence is that of the audio that is added to initSection, or empty.
@@ -196,12 +186,8 @@ func (s *dateSpan) addSegment(segment *archive.Segment) {
 }
 
 func (w *playlistWriter) appendHead(recording *archive.Recording, first *archive.Segment, isFinal bool) {
-	targetDuration := max(recording.TargetDuration, minTargetDuration)
-	if w.joinsGroups {
-		targetDuration = max(targetDuration, maxGroupSeconds)
-	}
 	w.text = fmt.Appendf(w.text, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
-		targetDuration, first.Number, first.DiscontinuityCount)
+		max(recording.TargetDuration, minTargetDuration), first.Number, first.DiscontinuityCount)
 	// A playlist that grows is no EVENT: retention can make it slide, and Shaka stalls where an EVENT once ended.
 	// Players start at its beginning, as they do afterwards, unless that is expiring. Shaka ignores an offset of 0.
 	if isFinal {
@@ -211,23 +197,7 @@ func (w *playlistWriter) appendHead(recording *archive.Recording, first *archive
 	}
 }
 
-func (w *playlistWriter) addSegment(segment *archive.Segment) {
-	selected := source{rung: w.rung.Name}
-	if w.rung.Name != hls.CaptionsName {
-		selected = selectSource(segment, w.rung)
-	}
-	if !w.joinsGroups || !w.group.addSegment(segment, selected) {
-		w.appendGroup()
-		w.group.addSegment(segment, selected)
-	}
-}
-
-// appendGroup lists the pending group, if there is one.
-func (w *playlistWriter) appendGroup() {
-	if len(w.group.segments) == 0 {
-		return
-	}
-	segment, selected, isCaptions := w.group.describeAsSegment(), w.group.source, w.rung.Name == hls.CaptionsName
+func (w *playlistWriter) appendSegment(segment *archive.Segment) {
 	isDiscontinuous := w.previous != nil && segment.FollowsDiscontinuity(w.previous)
 	if isDiscontinuous {
 		// Each segment keeps its live discontinuity sequence number, so that it is the same in a playlist that has slid.
@@ -237,13 +207,17 @@ func (w *playlistWriter) appendGroup() {
 		}
 		w.text = append(w.text, slices.Repeat([]byte("#EXT-X-DISCONTINUITY\n"), int(step))...)
 	}
+	selected, isCaptions := source{rung: w.rung.Name}, w.rung.Name == hls.CaptionsName
+	if !isCaptions {
+		selected = selectSource(segment, w.rung)
+	}
 	if !isCaptions && (w.previous == nil || !bytes.Equal(selected.initSection, w.initSection)) {
 		if config := readAudioConfig(selected.initSection); config != "" {
 			w.audio, w.silence = config, ""
 		} else {
 			w.silence = w.audio.selectSilence()
 		}
-		w.text = append(appendMediaName(append(w.text, `#EXT-X-MAP:URI="`...), kindInit, selected.rung, w.silence, getSegmentName(w.group.segments[0])), "\"\n"...)
+		w.text = append(appendMediaName(append(w.text, `#EXT-X-MAP:URI="`...), kindInit, selected.rung, w.silence, getSegmentName(segment)), "\"\n"...)
 		w.initSection = selected.initSection
 	}
 	if isDiscontinuous || segment.Date.Sub(w.impliedDate).Abs() > maxDateError {
@@ -262,15 +236,12 @@ func (w *playlistWriter) appendGroup() {
 	switch {
 	case w.isInBand:
 		kind = inBandKind
-	case len(w.group.segments) > 1:
-		kind = kindGroup
 	case w.keepsNames && mayChangeName(segment):
 		if kind, selected.rung, name.duration = kindCurrentSegment, w.rung.Name, media.Timescale; isCaptions {
 			kind = kindCurrentCaptions
 		}
 	}
 	w.text = append(appendMediaName(hls.AppendDurationTag(w.text, ticks), kind, selected.rung, w.silence, name), '\n')
-	w.group = segmentGroup{segments: w.group.segments[:0]}
 	w.previous, w.impliedDate = segment, w.impliedDate.Add(media.TicksToDuration(ticks))
 	w.dates.addSegment(segment)
 }

@@ -105,7 +105,7 @@ func TestSelectionStartsAtAKeyframeAndCoversItsDates(t *testing.T) {
 		"cue=a+b": "1 2 gap-3 4",
 		"start_date=" + formatOffsetDate(1) + "&end_date=" + formatOffsetDate(2):       "1",
 		"start_date=" + formatOffsetDate(1.999) + "&end_date=" + formatOffsetDate(2.1): "1 2",
-		"start_date=2027-01-07T13:00:10.5+01:00":                                       "group-8-270000",
+		"start_date=2027-01-07T13:00:10.5+01:00":                                       "8 9 10",
 		"start_date=2027-01-07t11:00:00z&end_date=2027-01-07T12:00:00.5Z&CMCD=su":      "0",
 	} {
 		var numbers []string

@@ -37,7 +37,6 @@ const (
 	kindInBandSegment                       // {rung}/in-band-{segment}.m4s
 	kindInBandGap                           // {rung}/in-band-gap-{segment}.m4s
 	kindCaptions                            // captions/{segment}.vtt
-	kindGroup                               // {rung}/group-{segment}.m4s, with the first number and the whole duration
 	kindCurrentSegment                      // {rung}/current-{number}.m4s
 	kindCurrentCaptions                     // captions/current-{number}.vtt
 )
@@ -50,7 +49,7 @@ var fixedNames = map[string]resourceKind{
 var mediaNames = [...]struct{ prefix, suffix string }{
 	kindSegment: {"", ".m4s"}, kindInit: {"init-", ".mp4"}, kindGap: {"gap-", ".m4s"},
 	kindInBandSegment: {"in-band-", ".m4s"}, kindInBandGap: {"in-band-gap-", ".m4s"}, kindCaptions: {"", hls.CaptionsSuffix},
-	kindGroup: {"group-", ".m4s"}, kindCurrentSegment: {"current-", ".m4s"}, kindCurrentCaptions: {"current-", hls.CaptionsSuffix},
+	kindCurrentSegment: {"current-", ".m4s"}, kindCurrentCaptions: {"current-", hls.CaptionsSuffix},
 }
 
 var errUnknownPath = newRefusal(http.StatusNotFound, "unknown path: expected /replay/{channel}/{broadcast_id}/ and index.m3u8, clip.mp4 or thumbnail.jpg")

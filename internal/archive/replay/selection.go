@@ -231,11 +231,6 @@ type source struct {
 	extent archive.Extent
 }
 
-// findSource returns the named rung, whether or not the segment has it.
-func findSource(segment *archive.Segment, rungName string) source {
-	return source{rungName, segment.FindInitSection(rungName), segment.FindExtent(rungName)}
-}
-
 // selectSource returns the requested rung if the segment has its media. Otherwise it returns the highest rung below it
 // that has media, or else the lowest one, so that each rung plays through a change of the ladder. In a gap, every rung qualifies.
 func selectSource(segment *archive.Segment, requested media.Rung) (selected source) {

@@ -126,38 +126,11 @@ func (f *fixture) listDependentNames(playlistName string) (dependent []string) {
 	return dependent
 }
 
-func TestFinalPlaylistListsAGroupOfPicturesAsOneSegment(t *testing.T) {
-	log := newTestLog(t)
-	for _, segmentCount := range []int{8, 1, 14} {
-		log.appendSegments(1, true)
-		log.appendSegments(segmentCount-1, false)
-	}
-	var broadcast []byte
-	for _, record := range log.records {
-		broadcast = append(broadcast, record.PartPayload(0)...)
-	}
-	log.appendEnd()
-	f := startFixture(t, "", log)
-	playlist := f.fetchBody("72p.m3u8")
-	names := listMediaNames(playlist)
-	require.Equal(t, []string{"72p/init-0.mp4", "72p/group-0-720000.m4s", "72p/8.m4s", "72p/group-9-1080000.m4s", "72p/group-21-180000.m4s"}, names)
-	require.Contains(t, playlist, "#EXT-X-TARGETDURATION:12\n")
-	require.Contains(t, playlist, "#EXTINF:8,\n")
-	require.Equal(t, names[4:], f.listDependentNames("72p.m3u8"), "only the rest of a group of over 12 s")
-	var listed []byte
-	for _, name := range names[1:] {
-		listed = append(listed, f.fetchBody(name)...)
-	}
-	require.Equal(t, broadcast, listed)
-	for _, name := range []string{"72p/group-0.m4s", "72p/group-0-810000.m4s", "72p/group-0-100000.m4s", "72p/group-9-1170000.m4s", "72p/group-0--5.m4s", "999p/group-0-180000.m4s"} {
-		require.Equal(t, http.StatusNotFound, f.fetchRange(name, "").status, name)
-	}
-}
-
-func TestKnownIssueGrowingReplaySegmentStartsWithoutAKeyframe(t *testing.T) {
+func TestKnownIssueReplaySegmentStartsWithoutAKeyframe(t *testing.T) {
 	log := newTestLog(t)
 	log.appendSegments(1, true)
 	log.appendSegments(7, false)
+	log.appendEnd()
 	require.Len(t, startFixture(t, "", log).listDependentNames("72p.m3u8"), 7, "if every listed segment starts with a keyframe, make this test assert that")
 	t.Skip("expected failure of MEDIA-604: hls.js and Shaka show no new picture from a seek into these segments until the next keyframe")
 }
