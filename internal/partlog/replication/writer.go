@@ -87,7 +87,7 @@ func (w *Writer) addLostRecord(header *media.Header) {
 		return
 	}
 	headers := append(slices.DeleteFunc(slices.Clone(w.ListLostRecords()), isSameTimeline), new(*header))
-	slices.SortFunc(headers, func(a, b *media.Header) int { return b.Position.Compare(a.Position) })
+	slices.SortFunc(headers, func(a, b *media.Header) int { return b.Compare(a.Position) })
 	w.lostRecords.Store(&headers)
 }
 
