@@ -44,6 +44,8 @@ type cluster struct {
 	readBootTime func() time.Duration
 	// isBlocked, if it is set, reports whether a node's connections to a peer address time out.
 	isBlocked func(from topology.Node, address string) bool
+	// wrapSocket, if it is set with isBlocked, gets each socket that a node opens.
+	wrapSocket func(from topology.Node, address string, socket net.Conn) net.Conn
 }
 
 // origin is one run of a node. It is its service's Sink.
@@ -112,7 +114,11 @@ func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin 
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}
-			return c.dial(ctx, address)
+			socket, err := c.dial(ctx, address)
+			if err == nil && c.wrapSocket != nil {
+				socket = c.wrapSocket(node, address, socket)
+			}
+			return socket, err
 		}
 	}
 	registry := prometheus.NewRegistry()

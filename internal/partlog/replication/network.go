@@ -143,7 +143,8 @@ func (s *Service) sendToPeer(links *peerLinks, message *partlog.Message) {
 	s.metrics.countMessage(message.Type)
 	fields, payload := message.Marshal()
 	isFailing := links.inbound != nil && isDistant && time.Since(links.failedAt) < 2*dialOptions.SilenceTimeout
-	if isFailing && message.Type.IsReversible() {
+	// A paused origin is silent on both connections. It would find every repetition of a request in its socket, and answer each.
+	if isFailing && message.Type.IsReversible() && links.inbound.MeasureSilence() < dialOptions.SilenceTimeout {
 		_ = links.inbound.Send(wire.MessageType(message.Type), fields) // The protocol repeats a lost message.
 	}
 	link := links.lanes[lane]

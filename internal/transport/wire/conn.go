@@ -232,6 +232,12 @@ func (c *Conn) TakeLongestSilence() time.Duration {
 	return silence
 }
 
+// MeasureSilence returns the time since the last read, also of a heartbeat. It needs an Options.SilenceTimeout, and any goroutine may
+// call it once a message has arrived.
+func (c *Conn) MeasureSilence() time.Duration {
+	return time.Since(c.transport.createdAt) - time.Duration(c.transport.readEndOffset.Load())
+}
+
 // Done is closed when the connection closes.
 func (c *Conn) Done() <-chan struct{} { return c.done }
 

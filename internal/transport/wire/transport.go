@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vaselka/internal/transport/tlsrecord"
@@ -58,6 +59,9 @@ type transport struct {
 	silenceExtension time.Duration
 	// longestSilence is the longest duration of a Read. It is measured only with a silence timeout.
 	longestSilence time.Duration
+	// readEndOffset is the time from createdAt to the end of the last Read, with the same condition.
+	readEndOffset atomic.Int64
+	createdAt     time.Time
 }
 
 // NewTLSClient is like tls.Client, with the record layer of package tlsrecord.
@@ -66,7 +70,7 @@ func NewTLSClient(socket net.Conn, config *tls.Config) *tlsrecord.Conn {
 }
 
 func newTransport(stream net.Conn) *transport {
-	t := &transport{stream: wrapRawSocket(stream)}
+	t := &transport{stream: wrapRawSocket(stream), createdAt: time.Now()}
 	if t.socket = findDeferringSocket(t.stream); t.socket != nil {
 		t.socket.setDeferring(true)
 	}
@@ -83,7 +87,9 @@ func (t *transport) Read(buffer []byte) (int, error) {
 	if size == 0 && errors.Is(err, os.ErrDeadlineExceeded) && time.Since(startTime) > t.silenceTimeout+maxDeadlineLateness {
 		size, err = t.readUntil(buffer, time.Now().Add(stallGracePeriod))
 	}
-	t.longestSilence = max(t.longestSilence, time.Since(startTime))
+	endOffset := time.Since(t.createdAt)
+	t.readEndOffset.Store(int64(endOffset))
+	t.longestSilence = max(t.longestSilence, endOffset-startTime.Sub(t.createdAt))
 	return size, err
 }
 
