@@ -224,12 +224,35 @@ func TestTokenWithoutAChannelIDPlaysNoLaterChannel(t *testing.T) {
 	}
 }
 
-func TestKnownIssueIdleEdgeLacksTheFinalPlaylistOfADeletedChannel(t *testing.T) {
+func TestIdleEdgeServesTheFinalPlaylistOfADeletedChannel(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithKeys(t, func(string) bool { return false })
+	harness.StartHost(t, cluster, "shop")
+	const basePath = "/live/shop/"
+	watchedURL, idleURL := cluster.FindNode("edge-1").URL+basePath, cluster.FindNode("edge-2").URL+basePath
+	harness.WaitForAnswer(t, watchedURL+"240p.m3u8", http.StatusOK, "")
+	harness.RunChannelCommand(t, cluster, "delete", "shop")
+	waitForFinalPlaylist := func(baseURL string) (body string) {
+		harness.WaitUntil(t, baseURL+" has the final playlist", func() bool {
+			_, body = harness.FetchURL(t, baseURL+"240p.m3u8")
+			return strings.Contains(body, "#EXT-X-ENDLIST") && strings.Count(body, "#EXTINF") == 1 && strings.Contains(body, "#EXT-X-GAP")
+		})
+		return body
+	}
+	expected := waitForFinalPlaylist(watchedURL)
+	require.Equal(t, expected, waitForFinalPlaylist(idleURL))
+	_, initName, _ := strings.Cut(expected, `#EXT-X-MAP:URI="`)
+	initName, _, _ = strings.Cut(initName, `"`)
+	assertStatus(t, idleURL+initName, http.StatusOK)
+}
+
+func TestKnownIssueIdleEdgeLacksTheFinalPlaylistOfAnEndedAndDeletedChannel(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithKeys(t, func(string) bool { return false })
 	harness.StartHost(t, cluster, "shop")
 	const path = "/live/shop/240p.m3u8"
 	harness.WaitForAnswer(t, cluster.FindNode("edge-1").URL+path, http.StatusOK, "")
+	harness.RunChannelCommand(t, cluster, "end", "shop")
 	harness.RunChannelCommand(t, cluster, "delete", "shop")
 	time.Sleep(4 * time.Second)
 	statusCode, _ := harness.FetchURL(t, cluster.FindNode("edge-2").URL+path)

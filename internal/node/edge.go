@@ -63,13 +63,16 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 	config.ReadEnd = func(ctx context.Context, name string, channelID uint64) (*media.Header, bool, error) {
 		return replication.ReadEnd(ctx, broadcasts, name, channelID)
 	}
+	config.ReadEndSince = func(ctx context.Context, name string, channelID uint64, revision int64) (*media.Header, error) {
+		return replication.ReadEndSince(ctx, broadcasts, name, channelID, revision)
+	}
 	server, err := edge.New(config)
 	if err != nil {
 		return err
 	}
 	catalog.Subscribe(func(change metadata.Change[metadata.CatalogEntry]) {
 		if !change.Current.Exists() {
-			server.ObserveDeletion(node.ctx, change.Current.Key, convertCatalogEntry(change.Previous, time.Time{}))
+			server.ObserveDeletion(node.ctx, change.Current.Key, convertCatalogEntry(change.Previous, time.Time{}), catalog.GetChangeRevision())
 		}
 	})
 	node.httpServer = server

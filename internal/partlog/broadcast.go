@@ -198,7 +198,9 @@ func (b Broadcast) applyChange(change broadcastChange) (Broadcast, []media.Event
 			if b.EndSequence != change.header.Sequence {
 				b.EndTime, b.EndClockName = endTime, change.writerName
 			}
-			b.EndHeader, b.EndSequence = encodeHeader(change.header), change.header.Sequence
+			end := *change.header
+			end.Events = nil // The end of a deleted channel keeps its InitSections.
+			b.EndHeader, b.EndSequence = end.MarshalHeader(), end.Sequence
 			if leaveLive(endTime); b.IsLive() {
 				b.Phase = PhaseEnded
 			}

@@ -15,5 +15,4 @@ Such a router also signs the CDN URLs of each viewer with a token, because it ma
 
 **Tests.** `TestRestrictionThatMayHaveBeenLiftedIsNoFinalRefusal` and `TestRouterWithAStaleCatalogGivesNoFinalRefusalAndNoUnsignedURL`.
 
-**Still open.** An edge that had no viewer answers 404 for a deleted channel, and not an ended playlist. That playlist needs the last position and an init section, which only edges that had the window still hold. Origins would have to keep and serve them
-after a deletion, which was not built. The end in `broadcasts/` does not suffice: it has no init sections, lasts a second, and idle edges do not watch its values, so every edge would read etcd at every deletion. `TestKnownIssueIdleEdgeLacksTheFinalPlaylistOfADeletedChannel` shows it.
+An idle edge's 404 for a deleted channel has [its own entry](state-607-idle-edge-lacks-a-final-playlist.md).

@@ -25,7 +25,9 @@ const endPollInterval = 300 * time.Millisecond
 // its media has been taken down. They list one gap after the last segment, and no media or cue. It is immutable.
 type deletedChannel struct {
 	knownAccess
-	final *snapshot
+	// final is nil at an edge that did not have the window. startLookup then replaces or removes the entry, and does not block.
+	final       *snapshot
+	startLookup func()
 	// startTime is when no edge serves the earlier playlists any more, whose newest number is lower.
 	startTime time.Time
 }
@@ -58,7 +60,7 @@ func (c *channel) trackDeletion(view fanout.View, table *deletedChannelTable) {
 	}()
 	if !view.IsDeleted && c.config.FindChannel != nil {
 		if entry := c.config.FindChannel(c.name); entry.Exists && entry.ID == view.ChannelID {
-			c.access = c.convertEntry(entry)
+			c.access = c.config.convertEntry(entry)
 		}
 		c.access.requiresToken, c.access.isTakenDown = c.access.requiresToken || c.config.isTokenRequiredByWriter(&view), c.access.isTakenDown || view.IsTakenDown
 		return
@@ -74,8 +76,8 @@ func (c *channel) trackDeletion(view fanout.View, table *deletedChannelTable) {
 	}
 }
 
-func (c *channel) convertEntry(entry CatalogEntry) knownAccess {
-	return knownAccess{entry.ID, entry.Revision, entry.RequiresToken || c.config.TokenKeys != nil && !entry.IsPublic, entry.IsTakenDown}
+func (c *Config) convertEntry(entry CatalogEntry) knownAccess {
+	return knownAccess{entry.ID, entry.Revision, entry.RequiresToken || c.TokenKeys != nil && !entry.IsPublic, entry.IsTakenDown}
 }
 
 // applyLaterRestrictions adds those of the catalog's last entry. An edge that is cut off from its parents has had no view since they were made.
@@ -87,7 +89,7 @@ func (c *channel) applyLaterRestrictions(access knownAccess) knownAccess {
 	if deleted := c.deletedEntry.Load(); deleted != nil && entry.ID != access.id {
 		entry = *deleted
 	}
-	if later := c.convertEntry(entry); entry.Exists && later.id == access.id && later.revision >= access.revision {
+	if later := c.config.convertEntry(entry); entry.Exists && later.id == access.id && later.revision >= access.revision {
 		access.requiresToken, access.isTakenDown = access.requiresToken || later.requiresToken, access.isTakenDown || later.isTakenDown
 	}
 	return access
@@ -108,15 +110,15 @@ func (c *channel) trackUnended(view fanout.View) {
 	}
 }
 
-// ObserveDeletion is called with the last entry of a channel that the catalog has lost, and does not block. The writer serves the end record for only a second,
+// ObserveDeletion is called with the last entry of a channel that the catalog has lost at revision, and does not block. The writer serves the end record for only a second,
 // so an edge that is cut off from it meanwhile takes the end from etcd.
-func (e *Edge) ObserveDeletion(ctx context.Context, name string, entry CatalogEntry) {
+func (e *Edge) ObserveDeletion(ctx context.Context, name string, entry CatalogEntry, revision int64) {
 	served := e.channels.find(name)
-	if served == nil {
+	if e.prepareEndLookup(ctx, name, entry, revision); served == nil {
 		return
 	}
 	served.deletedEntry.Store(&entry)
-	if last := served.convertEntry(entry); last.requiresToken || last.isTakenDown {
+	if last := served.config.convertEntry(entry); last.requiresToken || last.isTakenDown {
 		served.isPublic.Store(false)
 	}
 	if served.unended.Load() == nil {
@@ -145,11 +147,46 @@ func (e *Edge) ObserveDeletion(ctx context.Context, name string, entry CatalogEn
 	}()
 }
 
+// prepareEndLookup lets the first request read the end from etcd's history, so that a deletion costs idle edges no read.
+func (e *Edge) prepareEndLookup(ctx context.Context, name string, entry CatalogEntry, revision int64) {
+	table, config := &e.channels.deleted, e.channels.config
+	access := config.convertEntry(entry)
+	if served := e.channels.find(name); served != nil {
+		if unended := served.unended.Load(); unended != nil && unended.id == access.id {
+			access.requiresToken, access.isTakenDown = access.requiresToken || unended.requiresToken, access.isTakenDown || unended.isTakenDown
+		}
+	}
+	if table.find(name, entry) != nil || access.isTakenDown || config.ReadEndSince == nil {
+		return
+	}
+	expiryTime := time.Now().Add(finalPlaylistDuration)
+	pending := &deletedChannel{knownAccess: access, startTime: time.Now().Add(token.RevocationBound)}
+	replacePending := func() {
+		end, _ := config.ReadEndSince(ctx, name, entry.ID, revision) // After an error, the channel is absent like any other.
+		if end == nil || len(end.InitSections) == 0 {
+			table.entries.CompareAndDelete(name, pending)
+			return
+		}
+		final := newSnapshot(newChannel(name, config), fanout.View{Window: buildFinalWindow(end, end)}, &snapshot{})
+		if deleted := (&deletedChannel{knownAccess: access, final: final, startTime: pending.startTime}); table.entries.CompareAndSwap(name, pending, deleted) {
+			table.removeAfter(time.Until(expiryTime), name, deleted)
+		}
+	}
+	pending.startLookup = sync.OnceFunc(func() { go replacePending() })
+	if _, isKnown := table.entries.LoadOrStore(name, pending); !isKnown {
+		table.removeAfter(finalPlaylistDuration, name, pending)
+	}
+}
+
 func (t *deletedChannelTable) add(owner *channel, access knownAccess, window fanout.Window) {
 	final := newSnapshot(owner, fanout.View{Window: window}, &snapshot{})
-	name, deleted := owner.name, &deletedChannel{access, final, time.Now().Add(token.RevocationBound)}
+	name, deleted := owner.name, &deletedChannel{knownAccess: access, final: final, startTime: time.Now().Add(token.RevocationBound)}
 	t.entries.Store(name, deleted)
-	time.AfterFunc(finalPlaylistDuration, func() { t.entries.CompareAndDelete(name, deleted) })
+	t.removeAfter(finalPlaylistDuration, name, deleted)
+}
+
+func (t *deletedChannelTable) removeAfter(delay time.Duration, name string, deleted *deletedChannel) {
+	time.AfterFunc(delay, func() { t.entries.CompareAndDelete(name, deleted) })
 }
 
 // findInitSource returns the newest record of the window's last timeline that has init sections, or nil.
@@ -214,6 +251,13 @@ func (w *waiter) evaluateAbsentChannel(now time.Time) outcome {
 	}
 	if w.grant.viewer != nil && w.grant.viewer.isRevoked(edge.tokenKeys, CatalogEntry{}, deleted.id) {
 		return w.fail(frontend.ViewerRevokedResponse)
+	}
+	if deleted.final == nil {
+		if kind := w.resource.Kind; kind != hls.ResourcePlaylist && kind != hls.ResourceInit && !w.resource.IsGap {
+			return w.fail(absentChannelResponse)
+		}
+		deleted.startLookup()
+		return outcomeHeld
 	}
 	w.isForDeletedChannel = true
 	defer func() { w.isForDeletedChannel = false }()

@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -159,7 +160,7 @@ func TestEdgeThatMissesTheEndRecordTakesItFromEtcd(t *testing.T) {
 				}
 				return &end, false, nil
 			}
-			f.edge.ObserveDeletion(f.Context(), "shoes", lastEntry)
+			f.edge.ObserveDeletion(f.Context(), "shoes", lastEntry, 0)
 			f.advance(time.Second)
 			f.update(func(view *fanout.View) { *view = fanout.View{IsAbsent: true} })
 			f.advance(2 * time.Second)
@@ -170,6 +171,55 @@ func TestEdgeThatMissesTheEndRecordTakesItFromEtcd(t *testing.T) {
 				prefix = ""
 			}
 			f.requireFinalPlaylist(f.getConfirmed(prefix + playlistPath))
+		})
+	}
+}
+
+func TestIdleEdgeReadsTheEndOfADeletedChannelOnRequest(t *testing.T) {
+	for name, test := range map[string]struct{ isPublic, isTakenDown, hasEnd bool }{
+		"public": {isPublic: true, hasEnd: true}, "private": {hasEnd: true}, "suspended": {isTakenDown: true, hasEnd: true}, "off the air": {isPublic: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCatalog(t, func(f *fixture, entry *CatalogEntry, prefix string) {
+				f.setValidInitSection(f.log.Records[35])
+				end := f.log.AppendEnd().Header
+				end.InitSections, end.Cues = f.log.Records[35].InitSections, []media.Cue{{ID: "secret-deal", StartDate: time.Now()}}
+				lastEntry := *entry
+				lastEntry.IsPublic, lastEntry.IsTakenDown = test.isPublic, test.isTakenDown
+				f.update(func(view *fanout.View) { *view = fanout.View{IsAbsent: true} })
+				f.advance(finalPlaylistDuration)
+				require.Empty(f, f.edge.channels.list())
+				*entry = CatalogEntry{AbsentAt: time.Now()}
+				var readCount atomic.Int64
+				f.edge.channels.config.ReadEndSince = func(_ context.Context, name string, channelID uint64, revision int64) (*media.Header, error) {
+					if readCount.Add(1); !test.hasEnd || name != "shoes" || channelID != 1 || revision != 77 {
+						return nil, context.DeadlineExceeded
+					}
+					return &end, nil
+				}
+				f.edge.ObserveDeletion(f.Context(), "shoes", lastEntry, 77)
+				f.advance(4 * time.Second)
+				f.session = f.openSession()
+				if test.isPublic {
+					prefix = ""
+				} else {
+					require.Equal(f, http.StatusForbidden, f.getConfirmed(playlistPath).response().Status())
+				}
+				f.requireResponse(f.getConfirmed(prefix+listedPartPath), absentChannelResponse)
+				require.Zero(f, readCount.Load())
+				stream := f.getConfirmed(prefix + playlistPath)
+				if f.advanceConfirmed(200 * time.Millisecond); test.isTakenDown || !test.hasEnd {
+					f.requireResponse(stream, absentChannelResponse)
+					return
+				}
+				segment := f.requireFinalPlaylist(stream).Segments[0]
+				for _, name := range []string{segment.MapURI, segment.URI} {
+					f.requireMedia(f.getConfirmed(prefix+"/live/shoes/"+name), name)
+				}
+				require.EqualValues(f, 1, readCount.Load())
+				f.advance(finalPlaylistDuration - 4*time.Second)
+				require.NotEqual(f, http.StatusOK, f.getConfirmed(prefix+playlistPath).response().Status())
+			})
 		})
 	}
 }

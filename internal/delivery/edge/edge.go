@@ -58,6 +58,8 @@ type Config struct {
 	FindChannel func(name string) CatalogEntry
 	// ReadEnd asks etcd for the end record of a channel's broadcast. isPending reports that it has none yet. ObserveDeletion needs it.
 	ReadEnd func(ctx context.Context, name string, channelID uint64) (_ *media.Header, isPending bool, _ error)
+	// ReadEndSince returns the end of the broadcast that a channel had at an etcd revision, or nil. It may be nil.
+	ReadEndSince func(ctx context.Context, name string, channelID uint64, revision int64) (*media.Header, error)
 	// GetCatalogConfirmationTime returns a time before which FindChannel reflects every change. It must not block, and
 	// may be nil.
 	GetCatalogConfirmationTime func() time.Time

@@ -42,7 +42,7 @@ type Broadcast struct {
 // BroadcastEnd describes an end record.
 type BroadcastEnd struct {
 	ChannelID uint64 `json:"channel_id,string"`
-	// Header has only the record's numbers and times.
+	// Header has only the record's numbers and times, and also its rungs if it has InitSections.
 	Header []byte `json:"header"`
 }
 
@@ -85,15 +85,37 @@ func describeEnd(state partlog.State) *BroadcastEnd {
 		Timeline: end.Timeline, Position: end.Position, Kind: end.Kind, TargetDuration: end.TargetDuration,
 		MediaTime: end.MediaTime, CaptureDate: end.CaptureDate, DiscontinuityCount: end.DiscontinuityCount,
 	}
+	if len(end.InitSections) > 0 {
+		abridged.Ladder, abridged.InitID, abridged.InitSections = end.Ladder, end.InitID, end.InitSections
+	}
 	return &BroadcastEnd{state.ChannelID, abridged.MarshalHeader()}
 }
 
 // ReadEnd returns the end of the broadcast of the channel with channelID, or nil. isPending reports that the broadcast still runs.
 func ReadEnd(ctx context.Context, broadcasts *Broadcasts, channelName string, channelID uint64) (_ *media.Header, isPending bool, _ error) {
 	entry, err := broadcasts.Get(ctx, channelName)
-	end := entry.Value.End
-	if err != nil || end == nil || end.ChannelID != channelID {
-		return nil, end == nil && len(entry.Value.Ladder) > 0, err
+	if err != nil {
+		return nil, false, err
+	}
+	return entry.Value.decodeEnd(channelID)
+}
+
+// ReadEndSince returns the end of the broadcast that the channel with channelID had at an etcd revision, or nil. It waits for one that still runs.
+func ReadEndSince(ctx context.Context, broadcasts *Broadcasts, channelName string, channelID uint64, revision int64) (*media.Header, error) {
+	entry, err := broadcasts.FindVersion(ctx, channelName, revision, func(value Broadcast) bool { return !value.isRunning() })
+	if err != nil {
+		return nil, err
+	}
+	end, _, err := entry.Value.decodeEnd(channelID)
+	return end, err
+}
+
+func (b Broadcast) isRunning() bool { return b.End == nil && len(b.Ladder) > 0 }
+
+func (b Broadcast) decodeEnd(channelID uint64) (_ *media.Header, isPending bool, _ error) {
+	end := b.End
+	if end == nil || end.ChannelID != channelID {
+		return nil, b.isRunning(), nil
 	}
 	decoder := codec.NewDecoder(end.Header)
 	if header := media.DecodeHeader(decoder); decoder.Err() == nil {
