@@ -72,10 +72,12 @@ func TestUsageCountsReplaysOnceAcrossArchivers(t *testing.T) {
 		harness.StartAndWaitUntilHealthy(t, archiver)
 	}
 	replayAndCheckUsage(segment[2], segmentSeconds, segmentSeconds)
-	replayAndCheckUsage("clip.mp4?rung=240p", segmentSeconds, broadcast.BroadcastSeconds)
 	// Without an archiver, the control node stores the counter of a draining edge.
 	for _, archiver := range cluster.ListNodes(topology.RoleArchiver) {
 		archiver.Kill()
 	}
 	replayAndCheckUsage(segment[2], segmentSeconds, segmentSeconds, cluster.FindNode("edge-1"))
+	harness.StartAndWaitUntilHealthy(t, append(cluster.ListNodes(topology.RoleArchiver), cluster.FindNode("edge-1"))...)
+	// The clip is last, because its loose lower bound would hide a later loss.
+	replayAndCheckUsage("clip.mp4?rung=240p", segmentSeconds, broadcast.BroadcastSeconds)
 }

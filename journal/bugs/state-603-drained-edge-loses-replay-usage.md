@@ -19,5 +19,5 @@ Control nodes that collect from all edges would have to decode every report.
 
 **Remains.** An edge that crashes loses what no archiver has collected: about a second, or everything since both archivers left. So does one that cannot mark itself as draining in etcd. Control nodes of `e70ce452` collect nothing.
 
-**Tests.** `TestCollectorsKeepTheCounterOfAnExitedEdgeThroughRestartsWithoutTheStore`, the last step of `TestUsageCountsReplaysOnceAcrossArchivers`, and `TestDrainWaitsOnlyForUsageThatTheStoreMayLack`.
+**Tests.** `TestCollectorsKeepTheCounterOfAnExitedEdgeThroughRestartsWithoutTheStore`, the drain in `TestUsageCountsReplaysOnceAcrossArchivers`, and `TestDrainWaitsOnlyForUsageThatTheStoreMayLack`.
 That replaces `TestDrainWaitsOnlyForRecentUsage`, which required no wait for an old counter that the store lacks.
