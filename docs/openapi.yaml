@@ -944,6 +944,7 @@ components:
                 properties:
                   created_at: { type: string, format: date-time }
                   key_hashes: { type: array, items: { type: string } }
+                  lacks_later_states: { type: boolean }
                   changed: { type: boolean }
               stream_keys:
                 type: array
@@ -997,9 +998,10 @@ components:
       type: object
       properties:
         restored_count: { type: integer }
-        existing_names: { type: array, items: { type: string }, description: Channels that existed and were not changed }
+        existing_names: { type: array, items: { type: string }, description: "Channels that existed, and were not changed unless `suspended_names` or `restricted_names` has them" }
         renamed_names: { type: array, items: { type: string }, description: Channels that were not restored because one of another name has their ID }
         suspended_names: { type: array, items: { type: string }, description: "Restored channels that were, or may have been, suspended after the backup" }
+        restricted_names: { type: array, items: { type: string }, description: "Channels that a recovery has made private or left without a stream key of the backup" }
         drained_regions: { type: array, items: { type: string }, description: Regions that a recovery has left drained }
         skipped_revocation_count: { type: integer, description: "Revoked certificates of another CA, which were not restored" }
         access_log_error: { type: string, description: Why the archive has not supplied all suspensions and revocations that followed the backup }

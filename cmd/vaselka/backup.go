@@ -58,6 +58,9 @@ func newRestoreCommand(options *adminOptions) *cobra.Command {
 			for _, name := range result.SuspendedNames {
 				fmt.Fprintf(output, "%s is suspended, because it was or may have been after the backup; \"vaselka channel set %[1]s --suspended=false\" lifts that\n", name)
 			}
+			for _, name := range result.RestrictedNames {
+				fmt.Fprintf(output, "%s is private or lacks a stream key of the backup, because that changed or may have after the backup\n", name)
+			}
 			for _, name := range result.DrainedRegions {
 				fmt.Fprintf(output, "region %s is drained, as it was before the recovery; \"vaselka region resume %[1]s\" ends that\n", name)
 			}
@@ -65,7 +68,7 @@ func newRestoreCommand(options *adminOptions) *cobra.Command {
 				fmt.Fprintf(output, "%d revocations of certificates were not restored, because they are of another CA\n", result.SkippedRevocationCount)
 			}
 			if result.AccessLogError != "" {
-				fmt.Fprintf(output, "Repeat the suspensions and revocations that followed the backup, because the archive could not be read: %s\n", result.AccessLogError)
+				fmt.Fprintf(output, "Repeat the suspensions and revocations that followed the backup, or this command once the store answers, because the archive could not be read: %s\n", result.AccessLogError)
 			}
 			if len(result.MissingOutputs) > 0 {
 				fmt.Fprintln(output, "A backup has no keys of outputs. Add these again with \"vaselka channel add-output\":\nCHANNEL\tID\tTARGET\tRUNG")

@@ -268,8 +268,11 @@ func TestRecoveryKeepsALaterTakedown(t *testing.T) {
 	backupPath := harness.WriteTemporaryFile(t, "backup", harness.RunChannelCommand(t, cluster, "backup"))
 	harness.RunChannelCommand(t, cluster, "set", "shop", "--suspended")
 	harness.WaitUntil(t, "the store has the takedown", func() bool {
-		paths, _ := filepath.Glob(strings.TrimPrefix(cluster.ArchiveURL, "file://") + "/v1/access-log/[0-9a-f]*")
-		return len(paths) > 0
+		paths, _ := filepath.Glob(strings.TrimPrefix(cluster.ArchiveURL, "file://") + "/v1/access/[0-9a-f]*")
+		return slices.ContainsFunc(paths, func(path string) bool {
+			data, _ := os.ReadFile(path)
+			return strings.Contains(string(data), `"suspended":true`)
+		})
 	})
 	nodes := append(cluster.ListNodes(topology.RoleControl), cluster.ListNodes(topology.RoleOrigin)...)
 	for _, node := range nodes {

@@ -148,8 +148,11 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	if err := metadata.NewStoreIdentities(a.Channels.GetClient()).Restore(request.Context(), backup.StoreIdentities); err != nil {
 		return admin.RestoreResult{}, err
 	}
-	laterChanges, accessLogErr := a.readLaterAccessChanges(request.Context(), backup)
-	addLaterRevocations(&backup, laterChanges)
+	laterStates, accessLogErr := a.readLaterAccess(request.Context(), &backup)
+	channelBackup := metadata.ChannelBackup{
+		Channels: backup.Channels, CreatedAt: backup.CreatedAt, EnforcesTokens: a.TokenKeys != nil, LaterStates: laterStates, LacksLaterStates: accessLogErr != nil,
+		IsOfThisHistory: backup.HistoryID != "" && backup.HistoryID == a.Channels.GetHistoryID(),
+	}
 	for name, stored := range tokens {
 		if err := a.restoreToken(request.Context(), name, stored, backup); err != nil {
 			return admin.RestoreResult{}, err
@@ -172,24 +175,21 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	if err != nil {
 		return admin.RestoreResult{}, err
 	}
-	if err := a.Channels.RestoreSuspendedIDs(request.Context(), append(suspendedIDs, listLaterSuspendedIDs(backup, laterChanges)...)); err != nil {
+	if err := a.Channels.RestoreSuspendedIDs(request.Context(), append(suspendedIDs, listLaterSuspendedIDs(backup, laterStates)...)); err != nil {
 		return admin.RestoreResult{}, err
 	}
-	if err := a.restoreRevokedViewers(request.Context(), backup); err != nil {
+	if err := a.restoreRevokedViewers(request.Context(), backup.RevokedViewers, channelBackup); err != nil {
 		return admin.RestoreResult{}, err
 	}
 	missingOutputs, err := a.selectMissingOutputs(request.Context(), backup)
 	if err != nil {
 		return admin.RestoreResult{}, err
 	}
-	outcome, err := a.Channels.Restore(request.Context(), metadata.ChannelBackup{
-		Channels: backup.Channels, CreatedAt: backup.CreatedAt, EnforcesTokens: a.TokenKeys != nil, LaterChanges: laterChanges,
-		IsOfThisHistory: backup.HistoryID != "" && backup.HistoryID == a.Channels.GetHistoryID(),
-	})
+	outcome, err := a.Channels.Restore(request.Context(), channelBackup)
 	result := admin.RestoreResult{
 		RestoredCount: len(backup.Channels) - len(outcome.ExistingNames) - len(outcome.RenamedNames), ExistingNames: append([]string{}, outcome.ExistingNames...),
 		RenamedNames: outcome.RenamedNames, SuspendedNames: outcome.SuspendedNames, DrainedRegions: drainedRegions, MissingOutputs: missingOutputs,
-		SkippedRevocationCount: skippedRevocationCount,
+		RestrictedNames: outcome.RestrictedNames, SkippedRevocationCount: skippedRevocationCount,
 	}
 	if accessLogErr != nil {
 		result.AccessLogError = accessLogErr.Error()

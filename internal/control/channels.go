@@ -76,7 +76,7 @@ func (a *API) createChannel(request *http.Request, body admin.CreateChannelReque
 	if err != nil {
 		return admin.IssuedKey{}, err
 	}
-	channel := metadata.Channel{ID: 1 + rand.Uint64N(math.MaxUint64), CreatedAt: key.CreatedAt, StreamKeys: []metadata.StreamKey{key}}
+	channel := metadata.Channel{ID: 1 + rand.Uint64N(math.MaxUint64), CreatedAt: key.CreatedAt.Truncate(time.Second), StreamKeys: []metadata.StreamKey{key}}
 	var checkID func() error
 	if body.ArchivedID != 0 {
 		checkID = func() error { return a.checkArchivedIDIsUnused(request.Context(), body.ArchivedID) }
@@ -129,6 +129,9 @@ func (a *API) createKey(request *http.Request, body admin.CreateKeyRequest) (adm
 		return admin.IssuedKey{}, err
 	}
 	err = a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
+		if index := slices.IndexFunc(keys, func(other metadata.StreamKey) bool { return other.SHA256 == key.SHA256 }); index >= 0 {
+			key = keys[index] // With a new CreatedAt, a recovery would take it for a revoked key.
+		}
 		keys = slices.DeleteFunc(keys, func(other metadata.StreamKey) bool { return body.RevokesOthers || other.SHA256 == key.SHA256 })
 		if len(keys) >= maxKeyCount {
 			return nil, newError(http.StatusConflict, "channel %q has the maximum of %d stream keys", issued.ChannelName, maxKeyCount)

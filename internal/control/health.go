@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
@@ -49,7 +50,7 @@ func (a *API) describeChannel(entry channelEntry, tree []admin.TreeNode) admin.C
 	writer, _ := a.Directory.FindNode(channel.Writer)
 	channel.Region = writer.Region
 	for _, key := range entry.Value.StreamKeys {
-		channel.StreamKeys = append(channel.StreamKeys, admin.StreamKey{ID: key.ID(), CreatedAt: key.CreatedAt})
+		channel.StreamKeys = append(channel.StreamKeys, admin.StreamKey{ID: key.ID(), CreatedAt: key.CreatedAt.Truncate(time.Second)})
 	}
 	audience, viewerCount := sumAudience(tree)
 	channel.ViewerCount, channel.DealReach = viewerCount, audience.EstimateDealReach()

@@ -100,12 +100,12 @@ func (a *API) listRevokedViewers(request *http.Request, _ noBody) (list admin.Re
 }
 
 // restoreRevokedViewers leaves out the channels that exist, whose viewers may have been readmitted since the backup.
-func (a *API) restoreRevokedViewers(ctx context.Context, backup admin.Backup) error {
+func (a *API) restoreRevokedViewers(ctx context.Context, viewers []metadata.RevokedViewer, backup metadata.ChannelBackup) error {
 	existingIDs := map[uint64]bool{}
 	for _, entry := range a.Channels.ListCached() {
-		existingIDs[entry.Value.ID] = true
+		existingIDs[entry.Value.ID] = !entry.Value.LacksLaterStatesOf(backup)
 	}
-	viewers := slices.DeleteFunc(slices.Clone(backup.RevokedViewers), func(viewer metadata.RevokedViewer) bool { return existingIDs[viewer.ChannelID] })
+	viewers = slices.DeleteFunc(slices.Clone(viewers), func(viewer metadata.RevokedViewer) bool { return existingIDs[viewer.ChannelID] })
 	return a.Channels.RestoreRevokedViewers(ctx, viewers)
 }
 

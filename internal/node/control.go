@@ -107,8 +107,8 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addTask(func(ctx context.Context) { channels.ReclaimDeleted(ctx, api.GetEarliestTime) })
 	node.addTask(func(ctx context.Context) { channels.ReclaimReleasedNames(ctx, api.GetEarliestTime) })
 	node.addTask(api.MergeStoredRetentions)
-	node.addTask(api.RunAccessLog)
 	node.addReplayCollector(func() []status.ReplayCounter { return node.listDrainingCounters(reports) })
+	node.addTask(api.RunAccessCopier)
 	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded)
 	// A revocation waits only for registered nodes, so the cache must have every earlier one.
 	node.onRegistered = func(ctx context.Context) error {

@@ -52,7 +52,8 @@ type Channel struct {
 // StreamKey is the stored form of a secret that authorizes an encoder.
 type StreamKey struct {
 	// SHA256 is the secret's hash in hexadecimal. A generated secret has 130 random bits, so a slow hash adds nothing.
-	SHA256    string    `json:"sha256"`
+	SHA256 string `json:"sha256"`
+	// CreatedAt identifies the key in an AccessState, so it has nanoseconds.
 	CreatedAt time.Time `json:"created_at"`
 }
 
@@ -80,7 +81,7 @@ func GenerateSecret() string { return rand.Text() }
 
 // NewStreamKey returns the stored form of secret.
 func NewStreamKey(secret string) StreamKey {
-	return StreamKey{SHA256: hashSecret(secret), CreatedAt: time.Now().UTC().Truncate(time.Second)}
+	return StreamKey{SHA256: hashSecret(secret), CreatedAt: time.Now().UTC()}
 }
 
 // ID returns the name by which operators refer to the key.

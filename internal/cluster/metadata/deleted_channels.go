@@ -41,13 +41,13 @@ func formatChannelID(id uint64) string { return strconv.FormatUint(id, 10) }
 
 // GetDeleted returns the last deletion of a channel with the ID, or the zero value. The ID may be in use again.
 func (c *Channels) GetDeleted(ctx context.Context, id uint64) (DeletedChannel, error) {
-	entry, err := c.deleted.Get(ctx, formatChannelID(id))
+	entry, err := c.GetDeletedEntry(ctx, id)
 	return entry.Value, err
 }
 
 // ListDeleted is GetDeleted for all IDs.
 func (c *Channels) ListDeleted(ctx context.Context) (map[uint64]DeletedChannel, error) {
-	entries, err := c.deleted.List(ctx)
+	entries, err := c.ListDeletedEntries(ctx)
 	deleted := make(map[uint64]DeletedChannel, len(entries))
 	for _, entry := range entries {
 		deleted[entry.Value.Channel.ID] = entry.Value

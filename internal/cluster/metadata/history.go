@@ -34,8 +34,8 @@ const (
 // generateHistoryID returns a random ID that includes the time, which orders a recovered etcd after its predecessor.
 func generateHistoryID() string { return fmt.Sprintf("%s-%d", rand.Text(), time.Now().UnixNano()) }
 
-// parseHistoryTime returns the Unix time of a history ID in nanoseconds, or 0 for that of an earlier release.
-func parseHistoryTime(historyID string) int64 {
+// ParseHistoryTime returns the Unix time of a history ID in nanoseconds, or 0 for that of an earlier release.
+func ParseHistoryTime(historyID string) int64 {
 	_, text, _ := strings.Cut(historyID, "-")
 	nanoseconds, _ := strconv.ParseInt(text, 10, 64)
 	return nanoseconds
@@ -76,7 +76,7 @@ func (o observation) checkSuccessor(next observation) error {
 		}
 	case o.IsPopulated && !next.IsPopulated:
 		return errEmptyHistory
-	case o.IsPopulated && !o.isMoved && parseHistoryTime(next.HistoryID) < parseHistoryTime(o.HistoryID):
+	case o.IsPopulated && !o.isMoved && ParseHistoryTime(next.HistoryID) < ParseHistoryTime(o.HistoryID):
 		return errEarlierHistory
 	}
 	return nil

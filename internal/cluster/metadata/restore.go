@@ -31,8 +31,10 @@ type ChannelBackup struct {
 	IsOfThisHistory bool
 	// EnforcesTokens sets that field of each restored channel.
 	EnforcesTokens bool
-	// LaterChanges followed the backup, in this order. The restored channels get their restrictions.
-	LaterChanges []AccessChange
+	// LaterStates has, by ID, the states that followed the backup. The restored channels get their restrictions.
+	LaterStates map[uint64][]AccessState
+	// LacksLaterStates reports that some could not be read. A later call then restricts the channels that this one has created.
+	LacksLaterStates bool
 }
 
 // RestoreOutcome names, in order, the channels that Restore has not simply created.
@@ -40,8 +42,10 @@ type RestoreOutcome struct {
 	ExistingNames []string
 	// RenamedNames were not created, because a channel of another name has their ID.
 	RenamedNames []string
-	// SuspendedNames were created suspended, which they are not in the backup.
+	// SuspendedNames have been suspended, which they are not in the backup.
 	SuspendedNames []string
+	// RestrictedNames have been made private, or have lost a stream key, by ChannelBackup.LaterStates.
+	RestrictedNames []string
 }
 
 // Restore creates those of backup's channels whose names and IDs do not exist. One that has been deleted returns as it was then,
@@ -61,12 +65,16 @@ func (c *Channels) Restore(ctx context.Context, backup ChannelBackup) (outcome R
 		}
 		for _, item := range missing {
 			createdNames[item.name] = item.isCreated
-			if item.isCreated && item.channel.Settings.IsSuspended && !backup.Channels[item.name].Settings.IsSuspended {
-				outcome.SuspendedNames = append(outcome.SuspendedNames, item.name)
+			if item.isCreated {
+				outcome.addRestrictions(item.name, item.channel.Settings.IsSuspended && !backup.Channels[item.name].Settings.IsSuspended, item.hasLostAccess)
 			}
 		}
 		if !slices.ContainsFunc(missing, func(item *restoredChannel) bool { return !item.isCreated }) {
+			if err := c.completeChannels(ctx, state.channels, backup, &outcome); err != nil {
+				return RestoreOutcome{}, err
+			}
 			slices.Sort(outcome.SuspendedNames)
+			slices.Sort(outcome.RestrictedNames)
 			return outcome, c.client.replaceEmptySuffix(ctx, restoredHistorySuffix)
 		}
 	}
@@ -79,6 +87,8 @@ type BackupOrigin struct {
 	KeyHashes []string `json:"key_hashes,omitempty"`
 	// IsChanged reports that the channel has been written since its restore. Only a deletion sets it.
 	IsChanged bool `json:"changed,omitempty"`
+	// LacksLaterStates is ChannelBackup.LacksLaterStates of the backup's last restore.
+	LacksLaterStates bool `json:"lacks_later_states,omitempty"`
 }
 
 func newBackupOrigin(channel Channel, createdAt time.Time) *BackupOrigin {
@@ -108,9 +118,10 @@ func mergeRestrictions(deleted, newer Channel) Channel {
 }
 
 type restoredChannel struct {
-	name      string
-	channel   Channel
-	isCreated bool
+	name          string
+	channel       Channel
+	isCreated     bool
+	hasLostAccess bool
 }
 
 // restoreState is what a restore has read of etcd.
@@ -160,10 +171,6 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 	for _, viewer := range s.revokedViewers {
 		hasRevokedViewers[viewer.ChannelID] = true
 	}
-	laterChanges := map[uint64][]AccessChange{}
-	for _, change := range backup.LaterChanges {
-		laterChanges[change.ChannelID] = append(laterChanges[change.ChannelID], change)
-	}
 	mayHaveBeenDeleted := backup.IsOfThisHistory || !s.lastForgottenTime.IsZero() && !s.lastForgottenTime.Before(backup.CreatedAt)
 	// If the backup itself has an ID twice, the later channel is the renamed one, and keeps it.
 	for _, name := range slices.SortedFunc(maps.Keys(backup.Channels), func(a, b string) int {
@@ -179,9 +186,11 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 			continue
 		}
 		isIDUsed[channel.ID] = true
-		channel = applyRestrictions(channel, laterChanges[channel.ID])
+		channel = applyRestrictions(channel, channel.StreamKeys, backup.LaterStates[channel.ID])
+		item := &restoredChannel{name: name, hasLostAccess: hasLostAccess(backup.Channels[name], channel)}
 		if channel.Origin = nil; !backup.IsOfThisHistory {
 			channel.Origin = newBackupOrigin(channel, backup.CreatedAt)
+			channel.Origin.LacksLaterStates = backup.LacksLaterStates
 		}
 		deleted, isDeleted := s.deleted[channel.ID]
 		if origin := deleted.Channel.Origin; origin != nil && channel.Origin != nil && backup.CreatedAt.After(origin.CreatedAt) {
@@ -191,11 +200,15 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 		} else if isDeleted || mayHaveBeenDeleted {
 			channel.Settings.IsSuspended = true
 		}
+		if channel.LacksLaterStatesOf(backup) {
+			channel = backup.completeChannel(channel, backup.Channels[name].StreamKeys)
+		}
 		if hasRevokedViewers[channel.ID] {
 			channel.RevocationID = GenerateRevocationID()
 		}
 		channel.EnforcesTokens = channel.EnforcesTokens || backup.EnforcesTokens
-		missing = append(missing, &restoredChannel{name: name, channel: s.releasedNames[name].markReuse(channel)})
+		item.channel = s.releasedNames[name].markReuse(channel)
+		missing = append(missing, item)
 	}
 	slices.Sort(existingNames)
 	slices.Sort(renamedNames)

@@ -225,12 +225,14 @@ type Backup struct {
 // RestoreResult is the response of POST /v1/restore.
 type RestoreResult struct {
 	RestoredCount int `json:"restored_count"`
-	// ExistingNames lists the channels that were left unchanged because they exist.
+	// ExistingNames lists the channels that were not created because they exist.
 	ExistingNames []string `json:"existing_names"`
 	// RenamedNames lists the channels that were not restored because a channel of another name has their ID.
 	RenamedNames []string `json:"renamed_names,omitempty"`
 	// SuspendedNames lists the restored channels that were, or may have been, suspended after the backup, and so are suspended.
 	SuspendedNames []string `json:"suspended_names,omitempty"`
+	// RestrictedNames lists the channels that were made private, or lost a stream key, after the backup, and so have now.
+	RestrictedNames []string `json:"restricted_names,omitempty"`
 	// DrainedRegions lists the regions that a recovery has left drained.
 	DrainedRegions []string `json:"drained_regions,omitempty"`
 	// SkippedRevocationCount counts the revoked certificates that were not restored because another authority has issued them.

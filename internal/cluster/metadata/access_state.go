@@ -1,0 +1,90 @@
+package metadata
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// AccessState says who may use a channel. It has no secret, and nothing that derives from one which is still valid.
+type AccessState struct {
+	// Revision is that of etcd at which the state was written.
+	Revision int64 `json:"revision"`
+	// DeletedAt is zero while the channel exists.
+	DeletedAt   time.Time `json:"deleted_at,omitzero"`
+	IsSuspended bool      `json:"suspended,omitempty"`
+	IsPublic    bool      `json:"public,omitempty"`
+	// KeyTimes identifies the valid stream keys by StreamKey.CreatedAt, in Unix nanoseconds.
+	KeyTimes []int64 `json:"key_times,omitempty"`
+	// IsRestored reports that the channel has a BackupOrigin, so it may lack another history's key without having revoked it.
+	IsRestored bool `json:"restored,omitempty"`
+	// RevokedKeyHashes are those of BackupOrigin.KeyHashes that the channel no longer has.
+	RevokedKeyHashes []string        `json:"revoked_key_hashes,omitempty"`
+	RevokedViewers   []RevokedViewer `json:"revoked_viewers,omitempty"`
+	// MayHaveRevokedViewers spares the read of RevokedViewers for most channels.
+	MayHaveRevokedViewers bool `json:"-"`
+}
+
+// DescribeAccess returns the state of a channel that exists, without Revision and RevokedViewers.
+func (c Channel) DescribeAccess() AccessState {
+	state := AccessState{IsSuspended: c.Settings.IsSuspended, IsPublic: c.Settings.IsPublic, IsRestored: c.Origin != nil, MayHaveRevokedViewers: c.RevocationID != 0}
+	for _, key := range c.StreamKeys {
+		state.KeyTimes = append(state.KeyTimes, key.CreatedAt.UnixNano())
+	}
+	if c.Origin != nil {
+		state.RevokedKeyHashes = slices.DeleteFunc(slices.Clone(c.Origin.KeyHashes), func(hash string) bool {
+			return slices.ContainsFunc(c.StreamKeys, func(key StreamKey) bool { return key.SHA256 == hash })
+		})
+	}
+	return state
+}
+
+// IsExpired reports whether the channel is deleted, and etcd would have reclaimed its last state by now.
+func (s AccessState) IsExpired(now time.Time) bool {
+	return !s.DeletedAt.IsZero() && !s.IsSuspended && now.Sub(s.DeletedAt) > deletedChannelRetention
+}
+
+// ListDeletedEntries is ListDeleted with the revisions.
+func (c *Channels) ListDeletedEntries(ctx context.Context) ([]Entry[DeletedChannel], error) {
+	return c.deleted.List(ctx)
+}
+
+// GetDeletedEntry is GetDeleted with the revision.
+func (c *Channels) GetDeletedEntry(ctx context.Context, id uint64) (Entry[DeletedChannel], error) {
+	return c.deleted.Get(ctx, formatChannelID(id))
+}
+
+// applyRestrictions returns channel with the restrictions of all states. It lifts none of channel's own, because the states come
+// from a store that less trusted nodes can write. backupKeys are the only keys that the states can have revoked.
+func applyRestrictions(channel Channel, backupKeys []StreamKey, states []AccessState) Channel {
+	for _, state := range states {
+		channel.Settings.IsSuspended = channel.Settings.IsSuspended || state.IsSuspended || !state.DeletedAt.IsZero()
+		channel.Settings.IsPublic = channel.Settings.IsPublic && state.IsPublic
+		channel.StreamKeys = slices.DeleteFunc(slices.Clone(channel.StreamKeys), func(key StreamKey) bool { return state.hasRevoked(key, backupKeys) })
+	}
+	return channel
+}
+
+// hasRevoked treats the keys with one time together. Earlier releases stored only its seconds.
+func (s AccessState) hasRevoked(key StreamKey, backupKeys []StreamKey) bool {
+	if s.IsRestored {
+		return slices.Contains(s.RevokedKeyHashes, key.SHA256)
+	}
+	missingCount := 0
+	for _, other := range backupKeys {
+		if other.CreatedAt.Equal(key.CreatedAt) {
+			missingCount++
+		}
+	}
+	for _, keyTime := range s.KeyTimes {
+		if keyTime == key.CreatedAt.UnixNano() {
+			missingCount--
+		}
+	}
+	return missingCount > 0
+}
+
+// hasLostAccess reports whether restricted lacks a key or the public access of channel.
+func hasLostAccess(channel, restricted Channel) bool {
+	return channel.Settings.IsPublic != restricted.Settings.IsPublic || len(channel.StreamKeys) != len(restricted.StreamKeys)
+}

@@ -1,0 +1,81 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var errChannelReplaced = errors.New("the channel has been deleted or completed during the restore")
+
+// LacksLaterStatesOf reports whether a restore of backup has created the channel without all of ChannelBackup.LaterStates.
+func (c Channel) LacksLaterStatesOf(backup ChannelBackup) bool {
+	return c.Origin != nil && c.Origin.LacksLaterStates && c.Origin.CreatedAt.Equal(backup.CreatedAt)
+}
+
+// completeChannel returns a channel for which LacksLaterStatesOf is true with the restrictions that backup now has.
+func (b ChannelBackup) completeChannel(channel Channel, backupKeys []StreamKey) Channel {
+	origin := *channel.Origin
+	origin.LacksLaterStates = b.LacksLaterStates
+	channel.Origin = &origin
+	return applyRestrictions(channel, backupKeys, b.LaterStates[channel.ID])
+}
+
+// completeChannels restricts those of entries that an earlier restore of backup has created without all later states, and adds them to outcome.
+func (c *Channels) completeChannels(ctx context.Context, entries []Entry[Channel], backup ChannelBackup, outcome *RestoreOutcome) error {
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(restoreConcurrency)
+	for _, listed := range entries {
+		states := backup.LaterStates[listed.Value.ID]
+		if !listed.Value.LacksLaterStatesOf(backup) || backup.LacksLaterStates && len(states) == 0 {
+			continue
+		}
+		group.Go(func() error {
+			var previous Channel
+			current, err := c.Update(ctx, listed.Key, func(entry Entry[Channel]) (Channel, error) {
+				if previous = entry.Value; previous.ID != listed.Value.ID || !previous.LacksLaterStatesOf(backup) {
+					return previous, errChannelReplaced
+				}
+				channel := backup.completeChannel(previous, backup.findStreamKeys(listed.Key, previous.ID))
+				if channel.RevocationID != 0 || slices.ContainsFunc(states, func(state AccessState) bool { return len(state.RevokedViewers) > 0 }) {
+					channel.RevocationID = GenerateRevocationID()
+				}
+				return channel, nil
+			})
+			if errors.Is(err, errChannelReplaced) {
+				return nil
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			outcome.addRestrictions(listed.Key, previous.Settings.IsSuspended != current.Value.Settings.IsSuspended, hasLostAccess(previous, current.Value))
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (o *RestoreOutcome) addRestrictions(name string, isSuspended, hasLostAccess bool) {
+	if isSuspended {
+		o.SuspendedNames = append(o.SuspendedNames, name)
+	}
+	if hasLostAccess {
+		o.RestrictedNames = append(o.RestrictedNames, name)
+	}
+}
+
+// findStreamKeys returns the keys of the channel with id, which usually still has its name.
+func (b ChannelBackup) findStreamKeys(name string, id uint64) []StreamKey {
+	if channel := b.Channels[name]; channel.ID == id {
+		return channel.StreamKeys
+	}
+	for _, channel := range b.Channels {
+		if channel.ID == id {
+			return channel.StreamKeys
+		}
+	}
+	return nil
+}

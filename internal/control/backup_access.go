@@ -1,0 +1,87 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"vaselka/internal/archive"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/media"
+)
+
+// readLaterAccess returns, by ID, the states that followed backup in each etcd that is lost, and adds their revocations to backup.
+// With an error, it has used those that it has read.
+func (a *API) readLaterAccess(ctx context.Context, backup *admin.Backup) (map[uint64][]metadata.AccessState, error) {
+	historyID := a.Channels.GetHistoryID()
+	if a.Archive == nil || backup.HistoryID == historyID {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	shards, err := a.Archive.ReadAccessShards(ctx, metadata.ParseHistoryTime(backup.HistoryID), metadata.ParseHistoryTime(historyID))
+	states := selectLaterStates(*backup, shards)
+	addLaterRevocations(backup, shards, states)
+	return states, err
+}
+
+// selectLaterStates takes a channel that a shard may have forgotten for one that is deleted, private and without keys.
+func selectLaterStates(backup admin.Backup, shards []archive.AccessShard) map[uint64][]metadata.AccessState {
+	states, backupIDs := map[uint64][]metadata.AccessState{}, map[uint64][]uint64{}
+	for _, channel := range backup.Channels {
+		index := channel.ID % archive.AccessShardCount
+		backupIDs[index] = append(backupIDs[index], channel.ID)
+	}
+	for _, shard := range shards {
+		isOfBackup, afterRevision := shard.HistoryTime == metadata.ParseHistoryTime(backup.HistoryID), int64(0)
+		if isOfBackup {
+			afterRevision = backup.Revision
+		}
+		for id, state := range shard.Channels {
+			if state.Revision > afterRevision {
+				state.IsRestored = state.IsRestored && !isOfBackup // The backup's own history has had all of its keys.
+				states[id] = append(states[id], state)
+			}
+		}
+		for _, id := range backupIDs[shard.Index] {
+			if _, isKnown := shard.Channels[id]; !isKnown && shard.ForgottenRevision > afterRevision {
+				states[id] = append(states[id], metadata.AccessState{DeletedAt: time.Now()})
+			}
+		}
+	}
+	return states
+}
+
+func addLaterRevocations(backup *admin.Backup, shards []archive.AccessShard, states map[uint64][]metadata.AccessState) {
+	if backup.RevokedTokenHashes == nil {
+		backup.RevokedTokenHashes = map[string][]string{}
+	}
+	for _, shard := range shards {
+		for name, hashes := range shard.RevokedTokenHashes {
+			backup.RevokedTokenHashes[name] = append(backup.RevokedTokenHashes[name], hashes...)
+		}
+	}
+	for _, channelStates := range states {
+		for _, state := range channelStates {
+			for _, viewer := range state.RevokedViewers {
+				if media.ValidateViewerID(viewer.ViewerID) == nil {
+					backup.RevokedViewers = append(backup.RevokedViewers, viewer)
+				}
+			}
+		}
+	}
+}
+
+// listLaterSuspendedIDs returns the IDs that backup lacks and that a later state has suspended. archived_id can bring those back.
+func listLaterSuspendedIDs(backup admin.Backup, states map[uint64][]metadata.AccessState) []uint64 {
+	states = maps.Clone(states)
+	for _, channel := range backup.Channels {
+		delete(states, channel.ID)
+	}
+	maps.DeleteFunc(states, func(_ uint64, states []metadata.AccessState) bool {
+		return !slices.ContainsFunc(states, func(state metadata.AccessState) bool { return state.IsSuspended })
+	})
+	return slices.Sorted(maps.Keys(states))
+}
