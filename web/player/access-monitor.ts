@@ -6,6 +6,7 @@ const checkTimeoutMs = 5000;
 export interface AccessObserver {
   /** Returns the `authorize` resource of the router, and then those of the known edges and CDNs. */
   listCheckURLs(): string[];
+  hasToken(): boolean;
   sendCheck(url: string, signal: AbortSignal): Promise<Response>;
   handleRefusal(status: number, message: string): void;
 }
@@ -77,8 +78,10 @@ export class AccessMonitor {
     try {
       const response = await this.#observer.sendCheck(url, AbortSignal.timeout(checkTimeoutMs));
       const message = (await response.text()).trim();
-      // A CDN's own 403, as for an expired signature, has no reason.
-      if (!isAccessRefusal(response) || (cdnPathPattern.test(url) && !response.headers.has("Vaselka-Reason"))) return response.ok;
+      const reason = response.headers.get("Vaselka-Reason");
+      // A CDN's own 403, as for an expired signature, has no reason. Its URL lacks the page's token, which only a router or an edge can judge.
+      const isUndecided = cdnPathPattern.test(url) && (!reason || (reason === "token-required" && this.#observer.hasToken()));
+      if (!isAccessRefusal(response) || isUndecided) return response.ok;
       if (generation === this.#generation) this.#observer.handleRefusal(response.status, message);
       return true;
     } catch {

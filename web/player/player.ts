@@ -128,6 +128,7 @@ export abstract class PlayerBase extends EventTarget {
     this.#activity = new Activity(video, this.#updateActivity, signal);
     this.#accessMonitor = new AccessMonitor({
       listCheckURLs: () => this.#listCheckURLs(),
+      hasToken: () => this.#url !== removeToken(this.#url),
       sendCheck: (url, signal) => fetch(url, { ...requestOptions, cache: "no-store", signal, credentials: this.#getCredentials(url) }),
       handleRefusal: (status, message) => this.#handleRefusal(status, message),
     });

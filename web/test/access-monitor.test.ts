@@ -11,6 +11,7 @@ function startMonitor(context: TestContext, statuses: Record<string, number>) {
   const [checks, refusalTimes] = [[] as string[], [] as number[]];
   const monitor = new AccessMonitor({
     listCheckURLs: () => ["router", "edge"],
+    hasToken: () => false,
     sendCheck: (url) => new Promise((resolve) => checks.push(url) && statuses[url] && resolve(new Response(null, { status: statuses[url] }))),
     handleRefusal: () => refusalTimes.push(timeMs),
   });
@@ -46,13 +47,16 @@ test("a player that waits for a playlist sends no check, and one whose playlist 
   assert.deepEqual(checks, ["router"]);
 });
 
-for (const [reason, expectedCount] of [["channel-suspended", 1], ["", 0]] as const) {
-  test(`without a router and an edge, a CDN's 403 with the reason "${reason}" causes ${expectedCount} refusals`, async (context) => {
+for (const [reason, hasToken, expectedCount] of [
+  ["channel-suspended", false, 1], ["channel-suspended", true, 1], ["", false, 0], ["token-required", false, 1], ["token-required", true, 0],
+] as const) {
+  test(`without a router and an edge, a CDN's 403 with the reason "${reason}" causes ${expectedCount} refusals ${hasToken ? "with" : "without"} a token`, async (context) => {
     context.mock.method(performance, "now", () => 1000);
     const [cdnURL, handleRefusal] = ["https://cache/cdn/7/live/shop/authorize", context.mock.fn()];
     const response = new Response(null, { status: 403, headers: reason ? { "Vaselka-Reason": reason } : {} });
     new AccessMonitor({
       listCheckURLs: () => ["router", "edge", cdnURL], sendCheck: async (url) => (url === cdnURL ? response : Promise.reject(new TypeError())), handleRefusal,
+      hasToken: () => hasToken,
     }).update();
     await setImmediate();
     assert.equal(handleRefusal.mock.callCount(), expectedCount);
