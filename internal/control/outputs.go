@@ -159,7 +159,7 @@ func (a *API) updateOutput(request *http.Request, patch admin.OutputPatch) (admi
 	if err != nil {
 		return admin.Output{}, err
 	}
-	err = a.waitForRelay(request.Context(), entry.Value.Relay, entry.Revision)
+	err = a.waitForRelays(request.Context(), entry, func(stopping metadata.StoppingOutput) bool { return stopping.ID == output.ID && stopping.IsMoved }, entry.Value.Relay.Name)
 	described := a.describeOutput(entry, output)
 	described.IsPending = admin.IsPending(err)
 	return described, err
@@ -187,11 +187,15 @@ func (a *API) deleteOutput(request *http.Request) error {
 	} else if err != nil {
 		return err
 	}
-	return cmp.Or(a.waitForNodeCaches(request.Context(), entry.Revision, func(node admin.Node) bool {
-		return slices.Contains(entry.Value.Stopping, metadata.StoppingOutput{ID: id, RelayName: node.Name})
-	}), err)
+	return cmp.Or(a.waitForRelays(request.Context(), entry, func(stopping metadata.StoppingOutput) bool { return stopping.ID == id }, ""), err)
 }
 
-func (a *API) waitForRelay(ctx context.Context, relay metadata.Process, revision int64) error {
-	return a.waitForNodeCaches(ctx, revision, func(node admin.Node) bool { return node.Name == relay.Name })
+// waitForRelays waits until entry has reached currentName, and the relays of the stopping outputs that isAwaited accepts.
+func (a *API) waitForRelays(ctx context.Context, entry outputsEntry, isAwaited func(metadata.StoppingOutput) bool, currentName string) error {
+	return a.waitForNodeCaches(ctx, entry.Revision, func(node admin.Node) bool {
+		return node.Name == currentName ||
+			slices.ContainsFunc(entry.Value.Stopping, func(stopping metadata.StoppingOutput) bool {
+				return stopping.RelayName == node.Name && isAwaited(stopping)
+			})
+	})
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/partlog/replication"
+	"vaselka/internal/restream"
 	"vaselka/internal/transport/wait"
 )
 
@@ -24,6 +26,8 @@ const (
 	relayTimeout = 2 * time.Second
 	// stallTimeout is how long a relay may lack a channel whose writer commits. It outlasts the search for a new writer.
 	stallTimeout = 5 * time.Second
+	// movedOutputTimeout is the time from a move after which the earlier relay has stopped, although it has confirmed nothing.
+	movedOutputTimeout = restream.IsolationTimeout + time.Second
 	// maxOutputWriteCount lets etcd commit the moves of a lost relay together.
 	maxOutputWriteCount = 16
 )
@@ -40,6 +44,8 @@ type outputAssigner struct {
 	sender *WebhookSender
 	// moveTimes has, for each assignment that does not work, when it is replaced.
 	moveTimes map[outputAssignment]time.Time
+	// stopTimes has, for each relay that has lost a channel's outputs, when it has stopped them. The keys have no boot ID.
+	stopTimes map[outputAssignment]time.Time
 }
 
 type outputAssignment struct {
@@ -92,8 +98,13 @@ func (a *outputAssigner) observeRelays(entries []outputsEntry) {
 	if !a.Outputs.IsCurrent() || !slices.ContainsFunc(a.Directory.ListNodes(topology.RoleRelay), func(relay topology.Node) bool { return a.GetReport(relay.Name) != nil }) {
 		a.moveTimes = nil
 	}
-	moveTimes := map[outputAssignment]time.Time{}
+	moveTimes, stopTimes := map[outputAssignment]time.Time{}, map[outputAssignment]time.Time{}
 	for _, entry := range entries {
+		for _, stopping := range entry.Value.Stopping {
+			if assignment := (outputAssignment{entry.Key, metadata.Process{Name: stopping.RelayName}}); stopping.IsMoved {
+				stopTimes[assignment] = cmp.Or(a.stopTimes[assignment], time.Now().Add(movedOutputTimeout))
+			}
+		}
 		assignment, moveTime := outputAssignment{entry.Key, entry.Value.Relay}, time.Now().Add(relayTimeout)
 		if report := a.findProcessReport(assignment.relay); report != nil && a.isCutOffFromWriter(report, entry.Key) {
 			moveTime = time.Now().Add(stallTimeout)
@@ -105,7 +116,7 @@ func (a *outputAssigner) observeRelays(entries []outputsEntry) {
 		}
 		moveTimes[assignment] = moveTime
 	}
-	a.moveTimes = moveTimes
+	a.moveTimes, a.stopTimes = moveTimes, stopTimes
 }
 
 // isCutOffFromWriter is false while the writer itself does not work, because no other relay would do better.
@@ -156,8 +167,15 @@ func (a *outputAssigner) updateEntry(ctx context.Context, writes *errgroup.Group
 	next, batch := entry.Value, storedBatch{EventBatch: replication.EventBatch{ChannelID: entry.Value.ChannelID}}
 	next.Relay, next.Outputs = a.selectRelay(entry), slices.Clone(next.Outputs)
 	next.Stopping = slices.DeleteFunc(slices.Clone(next.Stopping), func(stopping metadata.StoppingOutput) bool {
-		return a.hasRelayApplied(stopping.RelayName, entry.Revision)
+		stopTime, isTimed := a.stopTimes[outputAssignment{entry.Key, metadata.Process{Name: stopping.RelayName}}]
+		return a.hasRelayApplied(stopping.RelayName, entry.Revision) || stopping.IsMoved && isTimed && time.Now().After(stopTime)
 	})
+	if earlier := entry.Value.Relay; earlier.Name != "" && next.Relay.Name != "" && next.Relay.Name != earlier.Name {
+		delete(a.stopTimes, outputAssignment{entry.Key, metadata.Process{Name: earlier.Name}})
+		for _, output := range next.Outputs {
+			next.Stopping = append(next.Stopping, metadata.StoppingOutput{ID: output.ID, RelayName: earlier.Name, IsMoved: true})
+		}
+	}
 	for index, output := range next.Outputs {
 		eventType := outputEvents[a.findOutputHealth(entry, output.ID).State]
 		isRedundant := eventType == "" || eventType == output.AnnouncedEvent || eventType == admin.EventOutputStopped && output.AnnouncedEvent == ""

@@ -137,7 +137,7 @@ func TestRepeatedDeletionOfAnOutputWaitsForItsRelay(t *testing.T) {
 	memnet.RunTest(t, func(t *testing.T) {
 		f, ctx := newFixture(t), t.Context()
 		f.startBroadcast(t)
-		for _, id := range []string{"first", "last"} {
+		for _, id := range []string{"first", "moved", "last"} {
 			_, err := f.client.CreateOutput(ctx, "shop", admin.OutputRequest{ID: id, URL: "rtmp://target.test/app/" + id})
 			require.NoError(t, err)
 		}
@@ -166,8 +166,12 @@ func TestRepeatedDeletionOfAnOutputWaitsForItsRelay(t *testing.T) {
 		}
 		requirePending()
 		require.NotContains(t, []string{"", cutOffName}, runAssigner().Relay.Name)
+		require.True(t, admin.IsPending(f.client.DeleteOutput(ctx, "shop", "moved")), "the replaced relay may still send this one")
 		requirePending()
-		require.NoError(t, f.client.DeleteOutput(ctx, "shop", "last"), "the successor has this one")
+		runAssigner()
+		runAssigner()
+		assertStatus(t, http.StatusNotFound, f.client.DeleteOutput(ctx, "shop", "moved"))
+		require.NoError(t, f.client.DeleteOutput(ctx, "shop", "last"), "only the successor has this one")
 		runAssigner()
 		requirePending()
 		assertStatus(t, http.StatusNotFound, f.client.DeleteOutput(ctx, "shop", "unknown"))

@@ -24,9 +24,9 @@ import (
 // handoverDelay lets the previous connection of an output close first, because a target refuses a second one with its key.
 const handoverDelay = 300 * time.Millisecond
 
-// isolationTimeout is the duration of a node's lease. A relay that has lacked etcd for that much longer than the writer is cut off.
+// IsolationTimeout is the duration of a node's lease. A relay that has lacked etcd for that much longer than the writer is cut off.
 // Its outputs have moved, and may have been deleted. Without a quorum the writer lacks etcd too, and the outputs continue.
-const isolationTimeout = 6 * time.Second
+const IsolationTimeout = 6 * time.Second
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -164,7 +164,7 @@ func (c *channel) publishView(view fanout.View) {
 	if c.HasSuccessor(c.name) { // etcd has had a quorum, although the writer may lack it too.
 		c.writerEtcdTime = time.Now()
 	}
-	isIsolated := !c.writerEtcdTime.IsZero() && c.writerEtcdTime.Sub(c.GetAssignmentTime()) > isolationTimeout
+	isIsolated := !c.writerEtcdTime.IsZero() && c.writerEtcdTime.Sub(c.GetAssignmentTime()) > IsolationTimeout
 	if next.isOffAir = view.IsAbsent || view.IsTakenDown || view.IsDeleted || isIsolated; !next.isOffAir && view.ChannelID == c.id {
 		next.View = view
 	}

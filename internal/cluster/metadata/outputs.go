@@ -16,14 +16,16 @@ type ChannelOutputs struct {
 	Outputs   []Output `json:"outputs"`
 	// Relay is the process that sends all of them. It is zero while the channel has no broadcast.
 	Relay Process `json:"relay,omitzero"`
-	// Stopping has the deleted outputs whose relays may still send them.
+	// Stopping has the deleted and the moved outputs whose earlier relays may still send them.
 	Stopping []StoppingOutput `json:"stopping,omitempty"`
 }
 
-// StoppingOutput names a deleted output, and the relay that had it.
+// StoppingOutput names a deleted or moved output, and the relay that had it.
 type StoppingOutput struct {
 	ID        string `json:"id"`
 	RelayName string `json:"relay"`
+	// IsMoved reports that the output has a new relay, so that RelayName stops it even without etcd.
+	IsMoved bool `json:"moved,omitempty"`
 }
 
 // Process identifies one run of a node.
