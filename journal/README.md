@@ -110,6 +110,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Deals](deals.md) | Where does a running deal live? |
 | | [Auctions](auctions.md) | How do 20 updates a second fit playlists and etcd? |
 | | [Takedown](takedown-and-revocation.md) | How do suspensions and revoked viewers reach every edge? |
+| | [Copy of access](access-copy.md) | How does a recovery learn the restrictions that followed its backup? |
 | | [Webhooks](webhooks.md) | How does an event survive the failure of its sender? |
 | | [Event outbox](event-outbox.md) | Who owns a broadcast's phase and its events? |
 | | [Named streams](named-streams.md) | Why does no playlist URL from a router show a lower number? |

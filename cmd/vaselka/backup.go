@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -51,7 +52,12 @@ func newRestoreCommand(options *adminOptions) *cobra.Command {
 			return client.RestoreBackupJSON(ctx, backup)
 		},
 		print: func(output io.Writer, result admin.RestoreResult) {
-			fmt.Fprintf(output, "%d channels restored; %d already existed and were not changed\n", result.RestoredCount, len(result.ExistingNames))
+			changedNames := slices.Sorted(slices.Values(slices.Concat(result.SuspendedNames, result.RestrictedNames)))
+			unchangedNames := slices.DeleteFunc(result.ExistingNames, func(name string) bool {
+				_, isChanged := slices.BinarySearch(changedNames, name)
+				return isChanged
+			})
+			fmt.Fprintf(output, "%d channels restored; %d already existed and were not changed\n", result.RestoredCount, len(unchangedNames))
 			for _, name := range result.RenamedNames {
 				fmt.Fprintf(output, "%s was not restored, because a channel of another name has its ID\n", name)
 			}

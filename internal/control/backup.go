@@ -96,7 +96,7 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	return backup, err
 }
 
-// restoreBackup never overwrites a channel, so it cannot bring back one of its revoked keys, and can be repeated
+// restoreBackup only ever restricts a channel that exists, so it cannot bring back one of its revoked keys, and can be repeated
 // after a failure.
 func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.RestoreResult, error) {
 	if backup.Version < 1 || backup.Version > backupVersion {

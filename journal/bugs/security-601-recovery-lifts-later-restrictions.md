@@ -6,7 +6,7 @@
 
 **Cause.** Only etcd had those changes.
 
-**Fix.** The store of recordings outlasts etcd, and has what a takedown hides. Each control node writes the changes of access that its caches see to `v1/access-log/`, at once and again after an error. A key starts with the time of etcd's history
+**First fix, since [replaced](../access-copy.md).** The store of recordings outlasts etcd, and has what a takedown hides. Each control node writes the changes of access that its caches see to `v1/access-log/`, at once and again after an error. A key starts with the time of etcd's history
 and the revision, and a backup has both, so a recovery lists exactly what followed it, earlier recoveries' changes included. Each entry has only what changed, so a later history that never knew of a suspension does not lift it.
 The recovery applies only restrictions, because an edge can write a `file://` store.
 
@@ -29,6 +29,15 @@ A viewer who was revoked and readmitted after the backup is revoked again.
 | After a rolling restart during an outage of the store, a recovery lifted everything without a warning. | The queue was only in memory. | What the store refuses waits in etcd's `access-log-spool/`. | `TestAccessLogOutlastsARestartDuringAnOutageOfTheStore` |
 | A deleted channel returned public, also if `--archived-id` had brought it back private and with another key. | Deletions and creations were no changes. | A deletion is one, and the channel returns suspended. A change after it shows that the ID was used again, so the channel is then private and has no key. | `TestRecoveryReturnsALaterDeletedChannelSuspended` |
 
-**Remains.** The last two rejected options. A change is lost if etcd is lost before the store has it, or if all control nodes run an earlier release.
+A second independent test found four more, which [a reconciled copy](../access-copy.md) in place of the log removes.
+
+| Symptom | Cause | Test |
+|---|---|---|
+| A channel that came back by `--archived-id`, private and with a new key, was public with its old key. | The log had no creations. | `TestRecoveryReturnsALaterDeletedChannelSuspended` |
+| With 3,893 objects and 1 s per request, every restore failed after 60 s, and created no channel. | It read the whole log first. | `TestRecoveryFromASlowStoreDoesNotGrowWithTheChanges` |
+| A restore that was repeated after the store's return restricted nothing, and no longer warned. | It skipped the channels that exist. | `TestRepeatedRestoreAppliesTheRestrictionsThatItCouldNotRead` |
+| A restart while the store hung lost the changes of 2 to 4 s. | They were only in memory until the store's timeout. | `TestRestartWhileTheStoreHangsLosesNoChangeOfAccess` |
+
+**Remains.** The last two rejected options. A change is lost if etcd is lost before the store has it, or before any control node is upgraded.
 
 **Tests.** `TestRecoveryKeepsTheRestrictionsThatFollowedItsBackup`, `TestRecoveryKeepsALaterTakedown` and `TestKnownIssueRecoveryWithoutTheStoreLiftsALaterSuspension`.

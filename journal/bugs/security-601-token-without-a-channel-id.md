@@ -21,7 +21,8 @@ A channel that is created with its archived ID is the same channel, so its token
 
 **Cost.** One key per deleted name for 31 days, and one read per creation. A backend that reuses names without `vaselka_channel` must add it.
 
-**Remains.** A name is forgotten after 31 days, by a recovery unless a channel has already taken it, and if a control node of an earlier release deletes the channel or changes its successor.
+**Remains.** A name is forgotten after 31 days, by a recovery unless a channel has already taken it, and if a control node of an earlier release deletes the channel, or creates or changes its successor.
+That release writes no name, and drops the field. An independent test showed all three in a mixed cluster.
 
 **Tests.** `TestTokenWithoutAChannelIDPlaysNoLaterChannel`, `TestOnlyAnotherChannelsDeletionMarksANameAsReused`, `TestTokenWithoutAChannelIDMustFollowTheReleaseOfItsName`
 and `TestTokenThatPrecedesTheCatalogDoesNotPlayAReusedName`.

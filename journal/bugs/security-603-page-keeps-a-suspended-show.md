@@ -28,7 +28,10 @@ A viewer who reaches no server keeps the picture. A token that expires in a paus
 | A paused page kept a deleted channel | An edge answered `authorize` with 204 | It answers 404 `no-such-channel`, except to a cache that verifies tokens, which needs the last playlist |
 
 A page that knew only a CDN also kept a channel that was made private, because that 403 had no reason. An edge now gives `token-required` for `authorize` on a CDN's public path, and for nothing else, so playing viewers
-still return to the router (`TestAccessCheckThroughACDNNamesAMissingToken`). The cost: while no router answers, a page with a valid token and a public URL loses its picture too, until one does.
+still return to the router (`TestAccessCheckThroughACDNNamesAMissingToken`).
+
+That threw a viewer with a valid token out of a paused replay, as an independent test found: the page took the answer as final, although the CDN's URL lacks its token. A page with a token now ignores that one reason (`access-monitor.test.ts`).
+Clearing the picture and keeping the position was rejected, because it still interrupts an entitled viewer. So while no router answers, a page with an invalid token keeps the picture that it got while the channel was public.
 
 **Open.** A live page whose only edge hangs checks only when its playlist request fails, after about 3 s.
 

@@ -12,6 +12,8 @@
 
 **Cost.** One more write per deletion during a show. If the relay has died, the deletion stays pending until it returns or is removed.
 
-**Remains.** A deletion that follows the move of its output waits only for the successor, while the cut-off relay can send for up to 6 s.
+**The fix's own gap,** found by an independent test. A deletion that followed the move of its output waited only for the successor, and the cut-off relay sent up to 2.3 s more. A move now records the earlier relay in the same way,
+and a change of the URL waits for it too. That record also ends after 7 s, because a relay that has a successor stops 6 s after it has lost etcd. So a relay's death leaves deletions pending for 7 s after the move.
+The test had expected success for such a deletion. It now expects it to be pending, and success after that time.
 
 **Test.** `TestRepeatedDeletionOfAnOutputWaitsForItsRelay`.
