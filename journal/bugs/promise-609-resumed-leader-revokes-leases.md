@@ -18,6 +18,8 @@ the resume. A replaced leader then forwards the revocations to its successor. On
 **Fix** (`internal/cluster/metadata/etcdserver/lease_expiry.go`). A member adds 10 minutes to each lease that it grants. Twice a second the leader confirms its quorum, and looks for leases that are over 2 s old.
 It revokes one at the ninth such check in succession. A dead node is thus removed after 6 to 6.5 s, as before, and a pause counts as one check.
 
+**Result.** The tester's script lost no lease in three runs, with 18 pauses of 8 s and 6 of 20 s.
+
 **Cost.** Two linearizable reads a second at the leader. After a pause, a dead node stays registered for 4 s more.
 
 **Limits.** A pause of over 10 minutes still revokes all leases. While a member of an earlier release answers, new leases are not extended, because it could become the leader.

@@ -14,6 +14,9 @@ which stay open for 10 s. Every repetition waited in its sockets, and cost the d
 
 **Result.** In one run each of eight pauses, on four cores that other work saturated, 60 hellos timed out before the fix and 1 after it. The checker found 283 late or missing parts after a recovery before, and none after.
 Its cold edge no longer answered 503 after a region's return. The other load was not constant.
+The tester's run of nine pauses, which had failed again before the fix, passed. One hello timed out in it too, which was not traced.
+
+**A related lead was false.** After pauses of all nodes for 35 s, the checker missed three `broadcast.away` events. Each had been delivered. The gap is dated at the start of the pause, and the event at its end, whereas the checker allowed 8 s between them.
 
 **Cost.** An atomic store for each read of a connection with a silence timeout.
 

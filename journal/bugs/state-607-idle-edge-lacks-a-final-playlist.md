@@ -23,3 +23,4 @@ The first request for a playlist follows the key from that revision until it has
 
 An end that precedes the deletion has no init sections, nor has one that a writer of the fifth release appends. Idle edges then answer 404 as before. Giving every end its init sections would
 fix the first, but add them to each write of an ended state, and to every router's and origin's watch. `TestKnownIssueIdleEdgeLacksTheFinalPlaylistOfAnEndedAndDeletedChannel` shows it.
+An edge that starts after the deletion knows neither its revision nor the access rule, and answers as for any unknown name.
