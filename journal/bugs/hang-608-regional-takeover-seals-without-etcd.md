@@ -17,6 +17,7 @@ overlaps the encoder's timeout. An intent would have begun only after that.
 
 **Cost.** In one run of `regions.yaml` on four cores, which a late load generator made invalid, the worst of three paused writers put 1.13 s between parts. The target is 1 s, and an earlier run had 0.92.
 Killed writers and zones had 0.52 s. Reading continuously, and accepting a read from shortly before the silence, would remove that cost for more reads and a window of about 0.5 s. It was not built.
+A second invalid run had 1.19 s. By reading, the read waits behind no other: a request replaces a periodic one that is under way. Continuous reads without that window would start it about 110 ms sooner, which is too little.
 
 By reading, a writer that falls silent together with etcd's leader is replaced one read later, because the read and the write both follow the election. That case already missed its target of 1.5 s.
 

@@ -27,6 +27,7 @@ One run of 30 s each, on two cores of a busy machine, with a queue of 800 ms. A 
 
 A fluid model rejected three simpler rules of growth: by the distance to the threshold, by the time without a queue, and with a rate that follows a short round trip. Each overshot to 850 ms or more.
 With the fourth step, 20 shows on 4 Mbit/s had 1.5 s and lost no frame.
+With all steps, the original script lost no frame in three runs, with intervals of 0.8 to 1.5 s. The test below had 94% of its parts in time, and 3% before the fix (one run each).
 
 **Cost.** After the link has recovered, far viewers need 4 to 5 s instead of 2 to 3. A parent measures three more connections of each busy far link every 50 ms.
 A child of an earlier release admits all links, and a parent of one has no window, so the protection is complete only after the upgrade.

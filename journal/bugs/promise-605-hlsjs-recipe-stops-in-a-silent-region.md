@@ -11,7 +11,7 @@
 | With whole segments, playlists are 1 s apart, which was the timeout for an edge. The page left its only working one. | The timeout is a segment longer in that mode. |
 | A 401 or 403 ended playback for good. So did any error, or the show's end, without Media Source Extensions. | Each is retried. The second was not run, for lack of an iPhone. |
 
-With only the second fix, one run froze for 14 s.
+With only the second fix, one run froze for 14 s. With all, two had 4.1 and 5.8 s, on two busy cores.
 
 **What remains.** The page still waits 1 s for its edge and 2 s for the backup in the same region, and stalls again while hls.js tries upper rungs over the long path.
 
