@@ -27,7 +27,7 @@ One run of 30 s each, on two cores of a busy machine, with a queue of 800 ms. A 
 
 A fluid model rejected three simpler rules of growth: by the distance to the threshold, by the time without a queue, and with a rate that follows a short round trip. Each overshot to 850 ms or more.
 With the fourth step, 20 shows on 4 Mbit/s had 1.5 s and lost no frame.
-With all steps, the original script lost no frame in three runs, with intervals of 0.8 to 1.5 s. The test below had 94% of its parts in time, and 3% before the fix (one run each).
+With all steps, the original script lost no frame in three runs, with intervals of 0.8 to 1.5 s. The test below had 3% of its parts in time before the fix, and 94% and 23% in two runs after it, so it still fails at times.
 
 **Cost.** After the link has recovered, far viewers need 4 to 5 s instead of 2 to 3. A parent measures three more connections of each busy far link every 50 ms.
 A child of an earlier release admits all links, and a parent of one has no window, so the protection is complete only after the upgrade.
@@ -37,7 +37,7 @@ A child of an earlier release admits all links, and a parent of one has no windo
 - **The onset.** A parent learns of the queue only after its delay, and the cluster's own messages (about 750 kbit/s from a region of three origins) slow its draining. With 3 s of queue, 8 shows on 2 Mbit/s paused
   once for up to 4.4 s and lost 18 frames together. With 2 s of queue on 1.1 Mbit/s, before the last step, two paused for 6.5 s and lost 180.
 - **Hosts that leave meanwhile.** In `TestKnownIssueDeepQueuePausesAShowInItsOwnRegion`, hosts reach every region directly. Shows changed writers across the narrow link, origins forwarded uploads, which have no limit,
-  and the viewer had 1% of its parts (two runs on an overloaded machine). A writer that dropped late arbiters from its lease, as it does silent ones, might prevent both. That was not built.
+  and the viewer had 1% of its parts (two runs on an overloaded machine). The run with 23% had only 900 ms of queue, and origins of the other regions took its shows over too. A writer that dropped late arbiters from its lease, as it does silent ones, might prevent both. That was not built.
 - **The lowest rung is not shed.** All channels behind the link are late or get 503 together, where some would fit.
 
 **Tests.** `TestFarViewersDoNotStopAShowInItsOwnRegion` runs the programs. `congestion_test.go` has the model and the rules.
