@@ -4,8 +4,6 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
-
-	"vaselka/internal/transport/durablefile"
 )
 
 // PunchHole implements File. It leaves the blocks that the range shares with other entries untouched.
@@ -22,7 +20,8 @@ func (f diskFile) FindFirstHole() (int64, error) { return f.Seek(0, unix.SEEK_HO
 
 // allocateRange first compares size with the free space, because a failing allocation takes all of it from other programs.
 func allocateRange(file *os.File, offset, size int64) error {
-	if durablefile.LacksSpace(file, size) {
+	var usage unix.Statfs_t
+	if unix.Fstatfs(int(file.Fd()), &usage) == nil && !hasFreeSpace(&usage, size, os.Geteuid() == 0) {
 		return unix.ENOSPC
 	}
 	for {
@@ -30,4 +29,13 @@ func allocateRange(file *os.File, offset, size int64) error {
 			return err
 		}
 	}
+}
+
+// hasFreeSpace is true for a file system that reports no size. Only root may use the reserved blocks.
+func hasFreeSpace(usage *unix.Statfs_t, size int64, isRoot bool) bool {
+	blockCount := usage.Bavail
+	if isRoot {
+		blockCount = usage.Bfree
+	}
+	return usage.Blocks == 0 || blockCount*uint64(usage.Bsize) >= uint64(size)
 }

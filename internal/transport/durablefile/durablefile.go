@@ -1,4 +1,4 @@
-// Package durablefile replaces small files so that a power loss leaves each with its previous or its new content. It also reserves disk space.
+// Package durablefile replaces small files so that a power loss leaves each with its previous or its new content.
 package durablefile
 
 import (

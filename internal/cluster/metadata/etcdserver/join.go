@@ -53,9 +53,6 @@ func (m *Member) waitUntilVoting(ctx context.Context, running *runningMember) bo
 // votes and log, and under its old identity it could elect a leader that lacks committed writes. So it founds a
 // cluster only when every member has answered that it has no data, and otherwise joins the existing one as a new member.
 func (m *Member) startOrJoin(ctx context.Context) (*embed.Etcd, error) {
-	if err := m.waitForSpace(ctx); err != nil {
-		return nil, err
-	}
 	config, err := m.config, m.directory.completeInstallation()
 	if err == nil && !m.directory.hasData() {
 		config.clusterToken, err = m.foundOrJoin(ctx)

@@ -131,7 +131,6 @@ func (m *Member) Run(ctx context.Context, onJoined func()) error {
 		switch start = m.startOrJoin; {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, errDiskFull):
 		case errors.Is(err, errBecomingSoleMember):
 			start = m.startAsSoleMember
 		case errors.Is(err, errJoinCanceled):
@@ -189,8 +188,7 @@ func (m *Member) superviseServer(ctx context.Context, server *embed.Etcd, onJoin
 	hasVoted.Store(running.isVoter() || running.IsIDRemoved(uint64(running.MemberID())))
 	go leaderMonitor{server.Server, dialPeer, running.heartbeats}.run(ctx)
 	go m.isolateMembers(ctx, running)
-	failure := make(chan error, 2)
-	go func() { failure <- m.directory.monitorSpace(ctx) }()
+	failure := make(chan error, 1)
 	// etcd closes its store only after the goroutines of GoAttach have returned.
 	running.GoAttach(func() { failure <- m.monitorCluster(ctx, running) })
 	running.GoAttach(func() { m.maintainWitnesses(ctx, running) })

@@ -1,4 +1,4 @@
-package durablefile
+package store
 
 import (
 	"testing"
