@@ -18,8 +18,9 @@ const (
 	queuedHeader   = "vaselka-queued"
 )
 
-// ErrOverloaded is a member's refusal of a write that it has not proposed. A Client wraps it in ErrUnavailable.
-var ErrOverloaded = status.Error(codes.ResourceExhausted, "etcd is overloaded, and has refused the write")
+// ErrOverloaded is a member's refusal of an attempt that it has not proposed. A Client wraps it in ErrUnavailable,
+// because an earlier attempt of the same write may have been applied.
+var ErrOverloaded = status.Error(codes.ResourceExhausted, "etcd is overloaded")
 
 // WithWritePriority returns a context whose writes an overloaded member admits before those with a lower priority. The default is 0.
 func WithWritePriority(ctx context.Context, priority int8) context.Context {
