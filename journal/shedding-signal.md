@@ -61,4 +61,5 @@ A brief shortage suspends more channels, because it cannot be told from a lastin
 - One origin with a fifth of its need runs for 20 ms of each 400, and its queue is seconds long within a second. If it has not handed its channels over by then, they stop for 6 to 12 s.
   On a shared machine, that happened in 4 of 7 runs of `starved-origin` or its second fault, and in 1 of 4 at `2752ce7f`; nearly all had a late load generator. The new signal may have made it
   likelier: it reports such stops at their full length, and `relocateChannels` waits for that delay before it offers a channel. With that wait capped at 250 ms, it happened in 2 of 6 runs, which shows no gain, so the cap was dropped.
+  [Its own entry](bugs/starved-origin-keeps-channels.md) has the cause.
 - Stalls [beyond their prediction](steal.md#what-remains) still move channels. Seed 6000010 of `TestStallsOfAllHostsMoveFewChannels` had six such takeovers, and six replacements of a store.

@@ -80,6 +80,9 @@ func (w *Writer) startBarrier(reply func(Confirmation)) {
 }
 
 func (w *Writer) selectReportedDelay() time.Duration {
+	if w.node.starvation.hasIdleMajority && w.node.GetLoadDelay() > minSheddingDelay { // The children must soon find the next writer.
+		return minSheddingDelay
+	}
 	isShedding := w.node.shedding.suspendedCount > 0 || slices.ContainsFunc(w.followers, func(f *follower) bool {
 		p := w.node.peersByName[f.Name]
 		return w.node.isSlowButAlive(p) && p.cpuState == cpuShedding

@@ -119,7 +119,7 @@ func (n *Node) fetchHistory() {
 	for n.fetchNextRecord(true) != nil {
 		continue
 	}
-	for !n.congestion.isBacklogged() && n.getPermissions().copiesRecords && !n.shedding.hasUrgentTakeovers && now >= f.pacedAt {
+	for !n.congestion.isBacklogged() && n.mayCopyRecords() && !n.shedding.hasUrgentTakeovers && now >= f.pacedAt {
 		record := n.fetchNextRecord(false)
 		if record == nil {
 			return

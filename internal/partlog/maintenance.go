@@ -47,7 +47,9 @@ func (n *Node) maintainWriters() {
 			w.placedAt = now
 			continue
 		}
-		w.changedAt = now
+		if w.changedAt = now; w.hasDrainingMember() {
+			n.drainChanges.spend(w.selectDrainInterval(), now)
+		}
 		n.budget.spend(level, len(n.origins), now)
 		if level != priorityUrgent {
 			isMaintenanceDue, n.maintenanceIndex = false, index
@@ -62,7 +64,7 @@ func (w *Writer) selectPriority() (level priority, isDue bool) {
 		w.closingAt = cmp.Or(w.closingAt, n.readClock())
 		return priorityUrgent, n.measureSilence(w.closingAt) >= suspicionTimeout
 	}
-	usableCount, isDraining := 0, false
+	usableCount := 0
 	level, isDue = priorityOptional, n.readClock()-max(w.openedAt, w.changedAt) >= failureTimeout
 	for _, f := range w.followers {
 		isGood := w.assessMember(f.Member) == HealthGood
@@ -73,7 +75,6 @@ func (w *Writer) selectPriority() (level priority, isDue bool) {
 			return priorityUrgent, true
 		}
 		p := n.peersByName[f.Name]
-		isDraining = isDraining || isGood && p != nil && p.health == HealthDraining
 		if !isGood || p != nil && p.health != HealthGood {
 			level = priorityRepair
 			isDue = isDue && (isGood || f.isLost || w.measureSilence(f) >= failureTimeout)
@@ -82,8 +83,8 @@ func (w *Writer) selectPriority() (level priority, isDue bool) {
 	switch {
 	case usableCount < copyCount:
 		return priorityUrgent, !w.mayShareDelay()
-	case n.isDraining || isDraining:
-		return priorityUrgent, n.areStatesFresh()
+	case w.hasDrainingMember():
+		return priorityUrgent, n.areStatesFresh() && n.drainChanges.allows(n.readClock())
 	case w.findSuccessor() != nil:
 		return priorityUrgent, true
 	}

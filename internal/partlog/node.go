@@ -84,6 +84,7 @@ type Node struct {
 	stalls      stallHistory
 	cpuState    CPUState
 	shedding    shedding
+	starvation  starvation
 	tickedAt    time.Duration
 	pingedAt    time.Duration
 	// probedAt is the last tick at which covered writers could probe, and optional changes were due.
@@ -102,6 +103,9 @@ type Node struct {
 	maintenanceIndex int
 	// offers and admissions limit the channels that leave and reach the node for lack of CPU time.
 	offers, admissions rateLimit
+	drainChanges       drainPace
+	// peerDrainAt is the arrival of the last message from a peer that drains.
+	peerDrainAt time.Duration
 }
 
 // NewNode returns a node that knows no channel and no peer.
@@ -153,11 +157,14 @@ func (n *Node) Tick() {
 	n.swaps.isCollecting = true
 	n.maintainWriters()
 	for _, c := range n.activeChannels {
-		if c.writer == nil {
+		switch {
+		case c.writer == nil:
 			c.advance()
-		} else if !c.writer.canSkipTick() {
+		case !c.writer.canSkipTick():
 			c.writer.tick()
 			c.advance()
+		case c.writer.mayOmitRound():
+			c.writer.idleAt, c.writer.omittedAt = now, now
 		}
 		if c.repair != nil {
 			c.repair.tick()
@@ -264,7 +271,7 @@ func (n *Node) channel(name string) *channel {
 }
 
 func (n *Node) send(nodeName string, message *Message) {
-	message.Sender, message.Health, message.QueueDelay, message.IsDiskLagging = n.self, n.health(), n.GetQueueDelay(), n.isDiskLagging()
+	message.Sender, message.Health, message.QueueDelay, message.IsDiskLagging = n.self, n.health(), n.GetAnnouncedDelay(), n.isDiskLagging()
 	message.CPUState = n.cpuState
 	n.environment.Send(nodeName, message)
 }

@@ -40,7 +40,7 @@ type peer struct {
 	answeredUpTo, progressAt time.Duration
 	// probedAt is when a working writer of this node last probed the peer, and workedAt when such a probe of the peer's last arrived.
 	probedAt, workedAt time.Duration
-	// queueDelay is the peer's Node.GetQueueDelay.
+	// queueDelay is the peer's Node.GetAnnouncedDelay.
 	queueDelay       time.Duration
 	cpuState         CPUState
 	isEligibleWriter bool
@@ -223,6 +223,9 @@ func (n *Node) observeSender(message *Message) {
 	p.health, p.queueDelay, p.cpuState = message.Health, message.QueueDelay, message.CPUState
 	if !permissionsByState[p.cpuState].acceptsStores {
 		n.peerShortageAt = n.readClock()
+	}
+	if p.health == HealthDraining {
+		n.peerDrainAt = n.readClock()
 	}
 	p.isDisconnected = p.isDisconnected && !n.isDistant(p)
 	if message.Type == TypeProbe && message.Status == StatusOK {

@@ -115,7 +115,9 @@ func (n *Node) isStarvedAlone() bool {
 // offerChannels offers the first of channels, up to share of the node's writers and within a budget of burstCount, to the monitored peers
 // for which isIdle holds, such as those of a zone that has returned. A peer that has not loaded a channel's state takes the next offer.
 func (n *Node) offerChannels(channels []*channel, isIdle func(*peer) bool, share float64, burstCount int) {
-	now, interval := n.readClock(), time.Duration(float64(time.Second)/calculateOptionalRate(len(n.origins)))
+	// Only the origins that lack CPU time share the cluster's rate.
+	offeringCount := max(calculateShare(1-n.calculateEligibleShare(0), len(n.origins)), 1)
+	now, interval := n.readClock(), time.Duration(float64(time.Second)/calculateOptionalRate(offeringCount))
 	idle := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool {
 		// The numbers of writers say nothing about CPU time, since this node may have less of it than its peers.
 		isFull := p.load.WriterCount >= n.load.WriterCount && p.load.WriterCount*copyCount >= p.capacity

@@ -37,7 +37,7 @@ func (c *channel) updateRepair(previous State) {
 func (r *windowRepair) tick() {
 	c, n := r.channel, r.channel.node
 	now := n.readClock()
-	if now-r.listedAt < pingInterval+n.commonDelay || !n.getPermissions().copiesRecords && !r.isExpired() {
+	if now-r.listedAt < pingInterval+n.commonDelay || !n.mayCopyRecords() && !r.isExpired() {
 		return
 	}
 	r.listedAt = now

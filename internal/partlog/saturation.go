@@ -89,7 +89,7 @@ func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
 		s.peakDelays, s.periodStartAt = [2]time.Duration{0, s.peakDelays[0]}, now
 	}
 	if s.delay >= busyDelay {
-		if now-s.busyAt > ProgressTimeout {
+		if now-timerDelay-taskDelay-s.busyAt > ProgressTimeout { // A starved node takes a sample only every few seconds.
 			s.busySince = now
 		}
 		s.busyAt, s.peakDelays[0] = now, max(s.peakDelays[0], s.delay)
@@ -102,6 +102,7 @@ func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
 		s.saturatedSince, s.priorStall = now, n.stalls.expected
 	}
 	n.updateCPUState()
+	n.updateStarvation()
 	n.updateCommonDelay()
 	n.suspendChannels()
 }
@@ -148,7 +149,7 @@ func (s *saturation) calculateStallDelay(now time.Duration) time.Duration {
 	return typical / 2
 }
 
-// GetQueueDelay returns the delay from which others derive their timeouts for this node: GetLoadDelay, or that of its stalls.
+// GetQueueDelay returns GetLoadDelay, or the delay of the node's stalls.
 func (n *Node) GetQueueDelay() time.Duration { return max(n.GetLoadDelay(), n.stalls.calculateDelay()) }
 
 // GetLoadDelay returns the highest queue delay of the last seconds, or 0 if the node has had spare CPU time throughout. A node that

@@ -237,7 +237,7 @@ func (w *Writer) setSuspended(isSuspended bool) {
 // mayOmitRound reports whether a suspended writer can postpone its probes, because every member has answered the last ones.
 func (w *Writer) mayOmitRound() bool {
 	interval := suspendedProbeInterval - time.Duration(w.channel.seed%uint64(pingInterval)) // The channels' probes must not form a burst.
-	return w.isSuspended && w.node.readClock()-w.probedAt < interval &&
+	return w.isSuspended && w.node.tickedAt-w.probedAt < interval &&
 		!slices.ContainsFunc(w.followers, func(f *follower) bool { return f.confirmed.Round < w.round })
 }
 

@@ -312,3 +312,24 @@ func TestSaturatedMemberAdoptsTheChannelOfASilentWriter(t *testing.T) {
 	c.runWithQueueDelay(HoldDownPeriod, 5*SaturatedDelay)
 	require.NotEqual(t, silent.self.Name, c.node(1).channelsByName[name].state.WriterName())
 }
+
+func TestSuspendedWriterSkipsMostTicksAndStaysTheWriter(t *testing.T) {
+	c := startLargeCluster(t, 3, 1)
+	c.markWritersAsCommitted()
+	n, name := c.node(0), buildRequest(0).Channel
+	w, generation := n.channelsByName[name].writer, c.states[name].Generation
+	const tickCount = 250
+	skippedCount := 0
+	for range tickCount {
+		w.setSuspended(true)
+		n.shedding.suspendedAt, n.shedding.firstSuspendedAt = n.readClock(), n.readClock() // The channel neither resumes nor moves.
+		c.runFor(TickInterval)
+		if w.canSkipTick() {
+			skippedCount++
+		}
+		require.Equal(t, StatusOK, w.probeStatus())
+	}
+	require.True(t, w.isSuspended)
+	require.Greater(t, skippedCount, tickCount*3/4)
+	require.Equal(t, generation, c.states[name].Generation)
+}

@@ -1,6 +1,7 @@
 package partlog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,21 +58,28 @@ func TestLateConfirmationsAreNoIsolationButMissingOnesAre(t *testing.T) {
 }
 
 func TestStarvedOriginOfALargeClusterOffersABoundedNumberOfChannels(t *testing.T) {
-	const originCount, channelCount = 100, 2 * maxRelocationBurst
-	c := startLargeCluster(t, originCount, 0)
-	n := c.node(0)
-	for index := range channelCount {
-		require.NoError(t, n.acquire(buildRequest(index)))
-		n.ObserveViewerCount(buildRequest(index).Channel, 1000*(channelCount-index))
-	}
-	c.markWritersAsCommitted()
-	for range 4 * time.Second / TickInterval {
-		n.ObserveQueueDelay(0, 2*SaturatedDelay)
-		c.runFor(TickInterval)
-	}
-	require.InDelta(t, channelCount-maxRelocationBurst, n.load.WriterCount, 2)
-	for index := range maxRelocationBurst / 2 {
-		require.NotEqual(t, n.self.Name, c.states[buildRequest(index).Channel].WriterName())
+	const originCount, channelCount = 100, 3 * maxRelocationBurst
+	// The origins that lack CPU time share clusterChangesPerSecond. The offers last for about 3 s.
+	for busyCount, expectedCount := range map[int]int{0: maxRelocationBurst + 3*tokensPerSecond, 7: maxRelocationBurst + 3} {
+		c := startLargeCluster(t, originCount, 0)
+		n := c.node(0)
+		for index := range channelCount {
+			require.NoError(t, n.acquire(buildRequest(index)))
+			n.ObserveViewerCount(buildRequest(index).Channel, 1000*(channelCount-index))
+		}
+		c.markWritersAsCommitted()
+		busy := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return !p.isMonitored })[:busyCount]
+		for range 4 * time.Second / TickInterval {
+			n.ObserveQueueDelay(0, 2*SaturatedDelay)
+			for _, p := range busy {
+				c.nodes[p.Name].ObserveQueueDelay(0, busyDelay)
+			}
+			c.runFor(TickInterval)
+		}
+		require.InDelta(t, expectedCount, channelCount-n.load.WriterCount, 2, "with %d busy peers", busyCount)
+		for index := range maxRelocationBurst / 2 {
+			require.NotEqual(t, n.self.Name, c.states[buildRequest(index).Channel].WriterName())
+		}
 	}
 }
 

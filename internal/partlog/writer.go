@@ -329,6 +329,9 @@ func (w *Writer) isStalled() bool {
 	if w.awaitsDistantSuccessor() {
 		return false
 	}
+	if w.node.starvation.isFailure {
+		return true
+	}
 	if silence := w.measureQuorumSilence(); silence > failureTimeout || silence > suspicionTimeout && !w.canReplaceStores() {
 		return true
 	}

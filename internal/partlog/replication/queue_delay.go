@@ -24,14 +24,14 @@ func (s *Service) sampleQueueDelay(ctx context.Context) {
 					s.metrics.stallSeconds.Observe(timerDelay.Seconds())
 				}
 				s.node.ObserveQueueDelay(timerDelay, delay)
-				s.queueDelay.publish(s.node.GetQueueDelay())
+				s.queueDelay.publish(s.node.GetAnnouncedDelay())
 				s.lacksCPU.Store(s.node.GetLoadDelay() >= partlog.SaturatedDelay)
 			})
 		}()
 	}
 }
 
-// queueDelayWatchers passes the changes of partlog.Node.GetQueueDelay on.
+// queueDelayWatchers passes the changes of partlog.Node.GetAnnouncedDelay on.
 type queueDelayWatchers struct {
 	mutex    sync.Mutex
 	delay    time.Duration
@@ -49,7 +49,7 @@ func (w *queueDelayWatchers) publish(delay time.Duration) {
 	}
 }
 
-// WatchQueueDelay calls onChange, which must not block, with partlog.Node.GetQueueDelay: at once, and after each change until
+// WatchQueueDelay calls onChange, which must not block, with partlog.Node.GetAnnouncedDelay: at once, and after each change until
 // cancel is called.
 func (s *Service) WatchQueueDelay(onChange func(time.Duration)) (cancel func()) {
 	w := &s.queueDelay

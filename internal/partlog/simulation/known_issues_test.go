@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/partlog"
 )
 
 func TestKnownIssueFullDisksOfOneZoneLeaveAllCopiesInTheOther(t *testing.T) {
@@ -41,6 +43,21 @@ func TestKnownIssueOnsetOfACPUShortageStopsTheMostWatchedChannels(t *testing.T) 
 	w.runUntil(w.now + 4*time.Second)
 	require.GreaterOrEqual(t, w.measurePlayingShare(topShows, 2*time.Second), 0.95)
 	t.Skipf("expected failure of HANG-601: the most watched channels played for %.0f%% of the first 4 s", 100*share)
+}
+
+func TestKnownIssueStarvedOriginStopsItsChannelsBeforeTheyMove(t *testing.T) {
+	t.Parallel()
+	w := startLoadedWorld(3, true)
+	w.setCPUShare(3)
+	w.runUntil(w.now + partlog.HoldDownPeriod)
+	starved := w.findWriterHost(w.shows[0])
+	ownShows := w.listShowsOf(starved)
+	starved.process.processor.coreCount = 0.2 * w.neededCores
+	share := w.measurePlayingShare(ownShows, 4*time.Second)
+	require.Less(t, share, 0.95, "if the channels keep playing, make this test assert that")
+	w.runUntil(w.now + time.Second)
+	require.Empty(t, w.listShowsOf(starved))
+	t.Skipf("expected failure: the starved origin's channels played for %.0f%% of the first 4 s", 100*share)
 }
 
 func TestKnownIssuePausedWriterIsReplacedLateInACPUShortage(t *testing.T) {

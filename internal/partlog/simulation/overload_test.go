@@ -162,7 +162,7 @@ func (s *show) sendPart(p *process) {
 		if attempt != s.attempt {
 			return
 		}
-		s.heardAt, s.timeout = w.now, min(max(16*p.node.GetQueueDelay(), encoderTimeout), maxEncoderTimeout)
+		s.heardAt, s.timeout = w.now, min(max(16*p.node.GetAnnouncedDelay(), encoderTimeout), maxEncoderTimeout)
 		if b != nil && b.isActive() && !b.isSuspended && w.now-capturedAt < maxEncoderBacklog {
 			p.charge(partCost)
 			b.last = b.buildRecord()
