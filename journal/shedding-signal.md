@@ -47,6 +47,28 @@ On a shared machine, with one run each and 33%, the first two rules took the fir
 A brief shortage suspends more channels, because it cannot be told from a lasting one until it ends. 2.5 s at a third suspended 238 of 300 instead of 96, each for a few seconds. They
 [lose no frame](bugs/loss-610-brief-suspension-loses-frames.md) now, but their viewers wait.
 
+## What a suspended channel costs
+
+Three origins wrote 240 channels for 400 viewers, and a patched build suspended all but two on each. On a shared machine, their CPU time fell from 0.67 and 0.88 cores to 0.32 and 0.36, and that of the edges by half.
+So a suspension saves about half of a small channel's cost, not all. We did not measure what origins without channels use.
+
+| Share of the origins' remaining time, one profile each | Before | With skipped ticks |
+|---|--:|--:|
+| Ticks | 25% | 13% |
+| Go's scheduler | 24% | 27% |
+| Messages from peers and children | 18% | |
+| Queued writes to sockets | 5% | |
+| Waiting encoders' requests | 3% | |
+
+Suspended writers now skip ticks as covered ones do. The total, 0.27 cores of 0.79, is within the spread of these runs. The first version gained nothing, because it skipped no tick while an encoder waited,
+and one always does. The rest is spread over wakeups and small messages, of which each channel still has a round of probes and an encoder's heartbeats each second.
+
+This does not reproduce [the run on 250 machines](where-the-time-goes.md#80-channels-on-each-machine). There the machines were full, so an origin probably used whatever time it got, and the two periods differ by all viewers.
+By reading, the ranking uses the viewers that barriers report, as a maximum with a half-life of a minute.
+
+`cpu-limit` loses its additional frames where the origins have a fifth of their need, and nothing plays. In one pair of runs beside `c96e14b9`, that phase lost 8,923 frames against 5,551, and the one at half 204 against 156.
+The deal reach was 75% against 64%. Origins now suspend sooner, and a channel whose backlog has overflowed replays only 1.5 s. We have not tested whether that explains it.
+
 ## What failed
 
 - The first version compared a timer's delay with the previous sample's whole delay. A task that had waited through the same stall then made it look recurrent, and a paused writer on a stalling host

@@ -38,8 +38,10 @@ func (w *Writer) updateCoverage() (isCovered bool) {
 // canSkipTick reports whether the writer was covered at its last tick or may omit a round, and has nothing to do until its node probes again.
 func (w *Writer) canSkipTick() bool {
 	c := w.channel
+	// The encoder of a suspended channel always waits in an Acquire.
+	hasDueAcquisition := len(c.acquisitions) > 0 && (!w.isSuspended || w.node.tickedAt-c.acquisitions[0].arrivedAt >= failureTimeout)
 	return w.node.probedAt != w.node.tickedAt && (w.wasCovered || w.mayOmitRound()) && len(w.queue) == 0 && len(w.barriers) == 0 &&
-		c.takeover == nil && len(c.acquisitions) == 0 && !c.state.IsClosing && !w.node.isDraining && !w.node.starvation.isFailure
+		c.takeover == nil && !hasDueAcquisition && !c.state.IsClosing && !w.node.isDraining && !w.node.starvation.isFailure
 }
 
 // isCoveredRoundDue reports whether a covered writer must probe: for its lease, or for a member that no other has probed in this tick.

@@ -319,9 +319,18 @@ func TestSuspendedWriterSkipsMostTicksAndStaysTheWriter(t *testing.T) {
 	n, name := c.node(0), buildRequest(0).Channel
 	w, generation := n.channelsByName[name].writer, c.states[name].Generation
 	const tickCount = 250
-	skippedCount := 0
+	skippedCount, postponedCount := 0, 0
+	var acquire func()
+	acquire = func() {
+		n.Acquire(buildRequest(0), func(_ *Writer, err error) {
+			require.ErrorIs(t, err, ErrOverloaded)
+			postponedCount++
+			n.schedule(0, acquire)
+		})
+	}
+	w.setSuspended(true)
+	acquire()
 	for range tickCount {
-		w.setSuspended(true)
 		n.shedding.suspendedAt, n.shedding.firstSuspendedAt = n.readClock(), n.readClock() // The channel neither resumes nor moves.
 		c.runFor(TickInterval)
 		if w.canSkipTick() {
@@ -330,6 +339,7 @@ func TestSuspendedWriterSkipsMostTicksAndStaysTheWriter(t *testing.T) {
 		require.Equal(t, StatusOK, w.probeStatus())
 	}
 	require.True(t, w.isSuspended)
+	require.EqualValues(t, (tickCount-1)*TickInterval/failureTimeout, postponedCount)
 	require.Greater(t, skippedCount, tickCount*3/4)
 	require.Equal(t, generation, c.states[name].Generation)
 }
