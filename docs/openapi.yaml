@@ -768,7 +768,7 @@ components:
           format: date-time
           description: The capture time of the first frame, within a minute of the present. The default and the earliest is the first frame that no viewer has.
         language: { type: string, description: "A BCP 47 tag; by default that of the broadcast's earlier captions" }
-        request_id: { type: string, description: "With it, a repetition returns the same caption until 16 s after its end" }
+        request_id: { type: string, description: "With it, a repetition returns the same caption until 16 s after its end and its acceptance" }
     Caption:
       type: object
       properties:

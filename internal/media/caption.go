@@ -38,6 +38,8 @@ type Caption struct {
 	HasStarted bool  `json:"started,omitempty"`
 	// IsResumed reports that it has started in an earlier timeline. MediaTime then precedes this one.
 	IsResumed bool `json:"-"`
+	// AcceptanceDate is the date at which the writer accepted it, or zero unless that follows its end, as in a backlog.
+	AcceptanceDate time.Time `json:"-"`
 }
 
 // GetEndTime returns the media time at which a caption that has started ends.
@@ -51,7 +53,7 @@ func (c *Caption) IsSameCaption(other Caption) bool {
 // AbridgeCaptions returns what a new timeline needs of a record's captions.
 func AbridgeCaptions(captions []Caption) (abridged []Caption) {
 	for _, caption := range captions {
-		caption.MediaTime, caption.IsResumed = 0, false
+		caption.MediaTime, caption.IsResumed, caption.AcceptanceDate = 0, false, time.Time{}
 		abridged = append(abridged, caption)
 	}
 	return abridged
@@ -114,4 +116,5 @@ func (c *Caption) VisitFields(f *codec.Fields) {
 	codec.Int(f, 5, &c.MediaTime)
 	f.Bool(6, &c.HasStarted)
 	f.Bool(7, &c.IsResumed)
+	f.Date(8, &c.AcceptanceDate)
 }

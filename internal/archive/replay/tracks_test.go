@@ -113,6 +113,22 @@ func TestFilledGapAndLengthenedSegmentKeepTheirURIs(t *testing.T) {
 	}
 }
 
+func TestKnownIssueGrowingReplayRenamesSegmentsOutsideBrowsers(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(4, true)
+	all := archivetest.SplitIntoSegments(log.records)
+	shortened := slices.Clone(all[:2])
+	shortened[1].Records = shortened[1].Records[:1]
+	before, after := startFixtureWithBatches(t, shortened, all[3:]), startFixtureWithBatches(t, shortened, all[3:], all[1:3])
+	for _, playlistName := range []string{"72p.m3u8?keep_numbers=1", "72p.m3u8?in_band=1&keep_numbers=1"} {
+		oldNames, newNames := listMediaNames(before.fetchBody(playlistName)), listMediaNames(after.fetchBody(playlistName))
+		require.Len(t, newNames, len(oldNames))
+		require.NotEqual(t, oldNames, newNames, "if %s keeps its URIs, make this test assert that", playlistName)
+		require.Equal(t, http.StatusNotFound, after.fetchRange(oldNames[2], "").status, oldNames[2])
+	}
+	t.Skip("expected failure of MEDIA-604: a filled gap and a lengthened segment get other URIs, and the shorter segment's gets 404")
+}
+
 // listDependentNames returns the URIs of the playlist's segments that start without a keyframe.
 func (f *fixture) listDependentNames(playlistName string) (dependent []string) {
 	names := listMediaNames(f.fetchBody(playlistName))

@@ -68,7 +68,7 @@ func (p *Packager) HasCaption(id uint64) bool {
 	return findCaption(p.last.Captions, id) >= 0 || p.findPendingCaption(id) >= 0
 }
 
-// AddCaption queues a command for the next record. A repetition has no effect until media.Retention after the caption's end.
+// AddCaption queues a command for the next record. A repetition has no effect until media.Retention after the caption's end and its acceptance.
 func (p *Packager) AddCaption(command CaptionCommand) (*CaptionResult, error) {
 	if index := p.findPendingCaption(command.ID); index >= 0 {
 		return p.pendingCaptions[index].result, nil
@@ -82,7 +82,8 @@ func (p *Packager) AddCaption(command CaptionCommand) (*CaptionResult, error) {
 }
 
 // takeCaptions returns the captions of header, which has its times: those of the previous record, and the pending ones.
-func (p *Packager) takeCaptions(header *media.Header) (captions []media.Caption) {
+func (p *Packager) takeCaptions(header *media.Header, now time.Time) (captions []media.Caption) {
+	presentDate := p.ConvertToDate(now).Truncate(time.Millisecond)
 	if p.last != nil {
 		// The session's ladder may be older than the previous record.
 		p.declareCaptionLanguage(p.last.Ladder.GetCaptionLanguage())
@@ -91,7 +92,9 @@ func (p *Packager) takeCaptions(header *media.Header) (captions []media.Caption)
 			if caption.HasStarted && age >= 0 {
 				caption.Text = ""
 			}
-			if !caption.HasStarted || age < media.Retention {
+			// Media time passes faster than the clock while a backlog is packaged.
+			isRecent := presentDate.Sub(caption.AcceptanceDate).Abs() < media.Retention
+			if !caption.HasStarted || age < media.Retention || isRecent {
 				captions = append(captions, caption)
 			}
 		}
@@ -103,7 +106,11 @@ func (p *Packager) takeCaptions(header *media.Header) (captions []media.Caption)
 			accepted.StartDate = captions[index].StartDate
 		} else if err = p.checkCaption(&accepted, captions, header); err == nil {
 			accepted.StartDate = selectLaterTime(accepted.StartDate, header.CaptureDate).Truncate(time.Millisecond)
-			captions = append(captions, accepted.Caption)
+			caption := accepted.Caption
+			if presentDate.After(caption.StartDate.Add(caption.Duration)) {
+				caption.AcceptanceDate = presentDate
+			}
+			captions = append(captions, caption)
 			p.declareCaptionLanguage(cmp.Or(accepted.Language, p.session.ladder.GetCaptionLanguage(), media.UnknownLanguage))
 		}
 		accepted.Language = p.session.ladder.GetCaptionLanguage()

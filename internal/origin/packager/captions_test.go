@@ -62,6 +62,21 @@ func TestCaptionRunsOnceThroughTakeoversAndRepetitions(t *testing.T) {
 	}
 }
 
+func TestCaptionThatIsAcceptedInABacklogRunsOnce(t *testing.T) {
+	for _, pauseDuration := range []time.Duration{10 * time.Second, 35 * time.Second, 90 * time.Second} {
+		s, command := startCaptionedShow(t), newCaption(1, "Linen", media.MinCaptionDuration)
+		s.now = s.now.Add(pauseDuration) // The writer is paused, and the host is not.
+		accepted := s.runCaption(command).Accepted
+		require.Less(t, accepted.StartDate.Sub(epoch), 3*time.Second, "the caption must start in the backlog")
+		s.runFor(time.Second)
+		s.takeOver()
+		s.runFor(media.Retention - 2*time.Second)
+		require.Equal(t, accepted, s.runCaption(command).Accepted, "pause of %v", pauseDuration)
+		s.runFor(3 * time.Second)
+		require.Empty(t, s.lastRecord().Captions, "pause of %v", pauseDuration)
+	}
+}
+
 func TestCaptionStartsAtItsDateOrWithTheNextRecord(t *testing.T) {
 	s := startCaptionedShow(t)
 	reference := s.lastRecord()

@@ -300,7 +300,7 @@ func (p *Packager) TakeOutputs() []Output {
 func (p *Packager) emitRecord(record *media.Record, progress Progress, now time.Time) {
 	s := p.session
 	if record.Kind != media.KindPart { // A part has its captions in its payload too.
-		record.Captions = p.takeCaptions(&record.Header)
+		record.Captions = p.takeCaptions(&record.Header, now)
 	}
 	record.TargetDuration, record.Ladder = p.targetDuration(), s.ladder
 	record.InitID = s.initID

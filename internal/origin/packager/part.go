@@ -52,6 +52,7 @@ func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
 	header.Duration, header.EndsSegment = cut.listedDuration, cut.endsSegment
 	header.SourceDelay, header.IsSourceDelayMeasured = s.sourceDelay.Duration.Round(time.Millisecond), s.sourceDelay.IsMeasured
 	p.limits.chargePart(header.Duration)
+	header.Captions = p.takeCaptions(&header, now)
 	record := p.buildPayload(header, header.MediaTime-current.listedExcess-s.cutTime, cut)
 	progress := Progress{StartTime: s.cutTime, EndTime: cut.endTime}
 
@@ -94,7 +95,6 @@ func (p *Packager) buildPayload(header media.Header, timeOffset int64, cut cut) 
 	s := p.session
 	leader, audio := s.findLeader(), s.takeAudio(cut.endTime)
 	record := &media.Record{Header: header}
-	record.Captions = p.takeCaptions(&header)
 	captionBoxes := buildCaptionBoxes(record)
 	var video [media.MaxRungCount][]media.Frame
 	for index := range s.rungs {
