@@ -45,5 +45,5 @@ One ffmpeg that sent the same stream over RTMP and SRT got dates within 1 ms of 
 
 - A distant standby's connection is idle, so TCP starts slowly at the switch. At a full ladder's bitrate that takes several round trips. Sending video from the first sign of a failure would hide some of them.
 - [Equal audio frames align two streams](bugs/media-602-switch-repeats-frames.md). Without them and without clocks, nothing shows that one encoder has more latency. Comparing decoded audio could.
-- A native primary that is seconds late, but keeps completing parts, is not replaced. [Any other is](bugs/media-602-late-primary-stays-on-the-air.md).
+- A primary that is seconds late, but keeps completing parts, is not replaced. [One attempt was undone](bugs/media-602-late-primary-stays-on-the-air.md).
 - A backup encoder that reconnects by itself for days joins the channel's next show. Health shows it, and `rotate-key` removes it.

@@ -146,18 +146,6 @@ func TestBackupStreamReplacesALostIngestNode(t *testing.T) {
 	assert.Zero(t, list.Broadcasts[0].MissingSegmentCount)
 }
 
-func TestBackupStreamReplacesAPrimaryOnASlowUplink(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes(nil, nil))
-	channel := harness.RecordChannel(t, cluster, "shop", "144p")
-	channel.UpdateSettings(t, admin.SettingsPatch{IsPassThrough: new(true)})
-	// Each second of the primary's timestamps takes 1.4 s to arrive.
-	harness.StartFFmpeg(t, strings.Replace(backupArguments, "-re ", "-readrate 0.7 ", 1)+" -g 30"+channel.FormatOutput("rtmp", "ingest-1"))
-	harness.StartFFmpeg(t, backupArguments+" -g 30"+channel.FormatOutput("rtmp", "ingest-2")+"?backup=1")
-	waitForBackupState(t, channel, admin.BackupOnAirWithStandby)
-	channel.WaitForParts(t, 10)
-}
-
 //ci:extended a switch has a time target
 //ci:cores 3
 func TestSwitchToTheBackupStreamIsFast(t *testing.T) {

@@ -38,8 +38,6 @@ type encoderSession struct {
 	// nextEntry follows the last entry that this broadcast has received.
 	nextEntry uint64
 	history   fingerprintHistory
-	// queueDelay is as in activeStream. It is zero if the sender provides no signature.
-	queueDelay time.Duration
 }
 
 type encoderInput struct {
@@ -226,9 +224,6 @@ func (b *broadcast) addBatch(batch *native.Batch, now time.Time) error {
 	}
 	b.packager.SetSourceDelay(batch.SourceDelay, b.session.conn.Hello.HasDates)
 	b.session.history.addSignature(batch.Signature, now.Add(-batch.Age))
-	if !batch.Signature.IsEmpty() {
-		b.session.queueDelay = batch.SourceDelay.Duration - batch.Signature.SourceDelay.Duration
-	}
 	b.packager.SetCatchUp(b.session.history.newest.CatchUp)
 	b.packager.RecordBatch(batch.Frames, batch.Age, now)
 	if len(batch.Frames) > 0 {

@@ -10,7 +10,7 @@ import (
 )
 
 // A broadcast has up to two encoders: a primary and a backup. One is on the air, and the other stands by. They change places only when
-// the first fails, or is seconds later.
+// the first fails.
 
 // standbySession is the encoder that stands by. Its zero value means that there is none.
 type standbySession struct {
@@ -125,9 +125,7 @@ func (b *broadcast) alignStandby() {
 
 func (b *broadcast) describeActiveStream(now time.Time) activeStream {
 	active := activeStream{progressTime: b.progressTime, publishedTime: b.packager.GetPublishedTime()}
-	if b.session.conn != nil {
-		active.queueDelay = b.session.queueDelay
-	} else {
+	if b.session.conn == nil {
 		active.hasLeft = b.hostSession.EndCause != "" || b.session.isFinishing && !b.session.changesFormat
 		active.isExpected = b.session.attempt == 0
 		active.isDistant = b.awaitsDistantEncoder(now)

@@ -2,7 +2,6 @@ package origin
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"vaselka/internal/origin/native"
@@ -18,8 +17,6 @@ const (
 	unsteadySwitchDelay = packager.LossTimeout - native.OfferInterval
 	// takeoverSwitchDelay is how much later than a standby the previous writer's encoder may reach a new writer.
 	takeoverSwitchDelay = 600 * time.Millisecond
-	// maxExcessQueueDelay is the queueing at which no viewer sees a deal in time. A steady standby that has that much less takes over.
-	maxExcessQueueDelay = 3 * time.Second
 	// A standby whose offers were maxOfferInterval apart shows that this node may have stalled. The other encoder's frames then get
 	// stallRecoveryDelay to arrive.
 	maxOfferInterval   = 4 * native.OfferInterval
@@ -36,8 +33,6 @@ type activeStream struct {
 	progressTime time.Time
 	// publishedTime is the capture time of its newest frame.
 	publishedTime time.Time
-	// queueDelay is how long its newest frame was queued before its ingest node sent it. It includes no delay of the origins.
-	queueDelay time.Duration
 	// hasLeft reports that it is known to send no more, and isExpected that it has not reached this writer yet.
 	hasLeft, isExpected bool
 	// isDistant reports that it is expected from another region, and may still be on its way.
@@ -55,8 +50,6 @@ type standbyStream struct {
 	history        fingerprintHistory
 	// minKeyframeAge is the least age of an offered keyframe, or 0.
 	minKeyframeAge time.Duration
-	// keyframeDelay is the age of the newest keyframe when it was first offered.
-	keyframeDelay time.Duration
 	// lag is the result of measureLag.
 	lag time.Duration
 }
@@ -67,19 +60,11 @@ func (s *standbyStream) recordOffer(offer native.Offer, now time.Time) {
 	} else if now.Sub(s.offerTime) >= maxOfferInterval {
 		s.resumptionTime = now
 	}
-	if count := len(offer.Keyframes); count > 0 && !slices.ContainsFunc(s.offer.Keyframes, func(known native.OfferedKeyframe) bool { return known.Entry == offer.Keyframes[count-1].Entry }) {
-		s.keyframeDelay = offer.Keyframes[count-1].Age
-	}
 	s.offer, s.offerTime = offer, now
 	s.history.addSignature(offer.Signature, now)
 	for _, keyframe := range offer.Keyframes {
 		s.minKeyframeAge = min(cmp.Or(s.minKeyframeAge, keyframe.Age), keyframe.Age)
 	}
-}
-
-// estimateQueueDelay returns the standby's counterpart of activeStream.queueDelay. Its lag may be a queue that its node has not detected.
-func (s *standbyStream) estimateQueueDelay() time.Duration {
-	return max(s.keyframeDelay-s.history.newest.SourceDelay.Duration, 0) + max(s.lag, 0)
 }
 
 // selectSwitchEntry returns the entry from which the standby must take over, at the time of its newest offer. There is none until
@@ -93,8 +78,6 @@ func (s *standbyStream) selectSwitchEntry(active activeStream) (entry uint64, is
 		return 0, false
 	case active.isExpected:
 		delay = takeoverSwitchDelay
-	case s.offer.IsSteady && active.queueDelay-s.estimateQueueDelay() >= maxExcessQueueDelay:
-		delay = 0
 	case s.offer.IsSteady:
 		delay = steadySwitchDelay - min(s.roundTrip, maxCaptureMargin) // Its first frames arrive a round trip after the switch.
 	}
