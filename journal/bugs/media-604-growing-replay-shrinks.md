@@ -11,3 +11,9 @@
 **Cost.** Such a playlist ends in gaps. ffmpeg followed one to its end and exited with 0. ExoPlayer was not run.
 
 **Test.** `TestPlaylistKeepsItsLastGapsWhenTheShowEndsWithoutItsHost`.
+
+## What remains
+
+An independent test of the media path opened `240p.m3u8` without `index.m3u8`, and got 19 entries and then 6. Only the query that `index.m3u8` adds tells an earlier player from a later one.
+A fix, which has not been tried, would give the final playlist a query of its own, and keep the gaps at the plain URL. That changes the final playlists that players and caches already hold.
+`TestKnownIssueRungThatIsOpenedDirectlyLosesItsLastGaps` shows it.

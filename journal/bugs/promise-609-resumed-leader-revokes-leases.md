@@ -24,5 +24,9 @@ It revokes one at the ninth such check in succession. A dead node is thus remove
 
 **Limits.** A pause of over 10 minutes still revokes all leases. While a member of an earlier release answers, new leases are not extended, because it could become the leader.
 If one becomes the leader after a rollback, a node that dies with an extended lease stays registered for up to 10 minutes, or until it restarts. No failover waits for that.
+An independent test of the media path confirmed the second: the node was still `unreachable` after 20 and 40 s, while the takeover took 0.6 s.
+
+A lease cannot change its TTL, so both limits last until the node has a new one, and the upgrade's steps ask for a restart. A fix, which has not been tried, needs a node to move its key to a new lease
+whenever the members' releases change. `TestKnownIssueDeadNodeStaysRegisteredAfterARollback` and `TestKnownIssuePausedLeaderRevokesLeasesFromTheUpgrade` show the limits, and that a restart removes them.
 
 **Tests.** `TestPausedLeaderRevokesOnlyTheLeasesOfLostNodes`, `TestLeaseExpiresOnlyWhileItsLeaderRuns` and `TestClientsSeeTheTTLThatTheyAskedFor`.

@@ -92,3 +92,18 @@ func TestPlaylistKeepsItsLastGapsWhenTheShowEndsWithoutItsHost(t *testing.T) {
 		require.Equal(t, 3, strings.Count(ended.fetchBody(laterName), "#EXTINF"), "a later player must not get the absence")
 	}
 }
+
+func TestKnownIssueRungThatIsOpenedDirectlyLosesItsLastGaps(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(3, true)
+	for range 5 {
+		log.appendGap()
+	}
+	log.appendEnd()
+	all := archivetest.SplitIntoSegments(log.records)
+	growingCount := strings.Count(startFixtureWithBatches(t, all[:8]).fetchBody("144p.m3u8"), "#EXTINF")
+	finalCount := strings.Count(startFixtureWithBatches(t, all).fetchBody("144p.m3u8"), "#EXTINF")
+	require.Equal(t, 3, finalCount, "MEDIA-604 has disappeared")
+	require.Greater(t, growingCount, finalCount, "MEDIA-604 has disappeared")
+	t.Skipf("expected failure of MEDIA-604: the playlist lists %d entries, and then %d", growingCount, finalCount)
+}
