@@ -8,7 +8,7 @@ and 294 to 408 frames were lost. Nobody took over, because the arbiters still he
 **Cause.** A grant counts for 1 s from its request, and is requested every 250 ms, so the region lease fails from a round trip of 750 ms. Two things kept the queue above that.
 The lowest rung and the headers had no limit. And each late channel probed further candidates, with eight handshakes per link, which timed out after 2 s and started again.
 
-**Fix.** `congestion.go` has both ends.
+**Open.** One fix was built and undone. `943d7d68` has it, with both ends in `congestion.go`.
 
 - A parent gives every connection of a link one window once the round trip exceeds 450 ms, from which no edge stays current anyway. It closes a link that is still congested at the smallest window.
 - A child drops a new link after the TCP handshake if that took over 450 ms. For 10 s it then admits one link to that region per second, only into an empty queue, and asks the parent to start it with a window.
@@ -32,12 +32,20 @@ With all steps, the original script lost no frame in three runs, with intervals 
 **Cost.** After the link has recovered, far viewers need 4 to 5 s instead of 2 to 3. A parent measures three more connections of each busy far link every 50 ms.
 A child of an earlier release admits all links, and a parent of one has no window, so the protection is complete only after the upgrade.
 
-## What remains
+## What that fix left
 
 - **The onset.** A parent learns of the queue only after its delay, and the cluster's own messages (about 750 kbit/s from a region of three origins) slow its draining. With 3 s of queue, 8 shows on 2 Mbit/s paused
   once for up to 4.4 s and lost 18 frames together. With 2 s of queue on 1.1 Mbit/s, before the last step, two paused for 6.5 s and lost 180.
-- **Hosts that leave meanwhile.** In `TestKnownIssueDeepQueuePausesAShowInItsOwnRegion`, hosts reach every region directly. Shows changed writers across the narrow link, origins forwarded uploads, which have no limit,
+- **Hosts that leave meanwhile.** In the test below with 3 s of queue on 2 Mbit/s, hosts reach every region directly. Shows changed writers across the narrow link, origins forwarded uploads, which have no limit,
   and the viewer had 1% of its parts (two runs on an overloaded machine). The run with 23% had only 900 ms of queue, and origins of the other regions took its shows over too. A writer that dropped late arbiters from its lease, as it does silent ones, might prevent both. That was not built.
 - **The lowest rung is not shed.** All channels behind the link are late or get 503 together, where some would fit.
 
-**Tests.** `TestFarViewersDoNotStopAShowInItsOwnRegion` runs the programs. `congestion_test.go` has the model and the rules.
+## Why it was undone
+
+An independent test of the fix raised the round trip of a wide link from 80 to 600 ms for 1 s. Every far viewer, also of 240p, then starved for 3.6 to 6 s (3 of 3 runs), and for 7 and 18 s if the route
+stayed at 300 ms. Without the fix, that costs at most 1 s. A link that the application limits has almost nothing in flight, so the window began near its minimum and grew by 4% a step, and the minimum round trip never grew.
+A spike needs no overloaded link, and the fix left the old bug in one of its two test runs, so we judged the new bug worse.
+
+A next attempt must tell a queue that the product fills from a delay that it does not cause: start a window only while connections have unsent bytes or the delay has lasted, and lift it if reducing the rate does not lower the delay.
+
+**Test.** `TestKnownIssueFarViewersStopAShowInItsOwnRegion`.

@@ -26,15 +26,12 @@ type joinRequest struct {
 	connectionIndex int
 	// sequence is the number of the sender's messages in controlLane that this connection does not repeat.
 	sequence uint64
-	// isCongested makes the parent start with a limit, because the child has recently measured congestion.
-	isCongested bool
 }
 
 func (r *joinRequest) visitFields(f *codec.Fields) {
 	codec.Uint(f, 1, &r.bundleID)
 	codec.Bounded(f, 2, &r.connectionIndex, connectionCount-1)
 	codec.Bounded(f, 3, &r.sequence, math.MaxInt64)
-	f.Bool(4, &r.isCongested)
 }
 
 // bundle is one end of the connections between a child and a parent. It delivers each lane's messages once and in order.
@@ -44,9 +41,7 @@ type bundle struct {
 	conns     [connectionCount]*wire.Conn
 	isFar     bool
 	isClosed  bool
-	// isCongested is set by a child before the first join.
-	isCongested bool
-	sentCount   uint64
+	sentCount uint64
 	// unsent holds the messages of each connection that has not joined yet.
 	unsent     [connectionCount][]encodedMessage
 	unsentSize int
@@ -112,7 +107,7 @@ func (b *bundle) send(lane int, sent encodedMessage, unflushed *flushList) {
 	if index := controlCopyCount + lane - 1; b.isFar && lane != controlLane {
 		if b.conns[index] != nil {
 			unflushed.queue(b.conns[index], sent)
-			b.limiter.activate(index, b.conns[index])
+			b.limiter.activate(lane, b.conns[index])
 		} else if !b.isClosed {
 			b.unsent[index] = append(b.unsent[index], sent)
 			if b.unsentSize += sent.bufferSize; b.unsentSize > maxUnsentSize {
@@ -122,12 +117,9 @@ func (b *bundle) send(lane int, sent encodedMessage, unflushed *flushList) {
 		return
 	}
 	b.sentCount++
-	for index, conn := range b.conns[:controlCopyCount] {
+	for _, conn := range b.conns[:controlCopyCount] {
 		if conn != nil {
 			unflushed.queue(conn, sent)
-			if b.isFar && (sent.messageType == typeRecord || sent.messageType == typeHeaders) {
-				b.limiter.activate(index, conn)
-			}
 		}
 	}
 }
@@ -141,11 +133,11 @@ func (b *bundle) join(bundleID uint64, index int, conn *wire.Conn) {
 		return
 	}
 	b.conns[index], b.isFar = conn, true
-	request := joinRequest{bundleID, index, b.sentCount, b.isCongested}
+	request := joinRequest{bundleID, index, b.sentCount}
 	encodedMessage{messageType: typeJoin, body: [][]byte{codec.Marshal(nil, request.visitFields)}}.sendOn(conn)
 	for _, sent := range b.unsent[index] {
 		sent.sendOn(conn)
-		b.limiter.activate(index, conn)
+		b.limiter.activate(index-controlCopyCount+1, conn)
 	}
 	b.unsent[index] = nil
 }

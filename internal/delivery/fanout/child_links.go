@@ -107,9 +107,7 @@ func (n *Node) joinBundle(own *childLink, request joinRequest, conn *wire.Conn) 
 	entry := stored.(*farChild)
 	if request.connectionIndex == 0 {
 		entry.announcement.Do(func() {
-			if entry.link = own; request.isCongested {
-				own.connections.limiter.startWindow()
-			}
+			entry.link = own
 			close(entry.isAnnounced)
 		})
 	}

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"vaselka/internal/cluster/topology"
 	"vaselka/internal/transport/wire"
 )
 
@@ -41,13 +40,7 @@ type parentLink struct {
 func (n *Node) connect(target *parent) link {
 	l := &parentLink{node: n, target: target, peerName: target.node.Name, peerAddress: target.node.PeerAddress}
 	l.isInOtherRegion = n.tree.isInOtherRegion(target.node)
-	dialer := n.config.Dialer
-	stored, _ := n.linkAdmissions.LoadOrStore(target.node.Region, &linkAdmission{})
-	admission := stored.(*linkAdmission)
-	if n.tree.self.Role != topology.RoleArchiver { // An archiver has a use for late records too.
-		dialer.CheckRoundTrip = func(roundTrip time.Duration) error { return admission.admitLink(time.Now(), roundTrip) }
-	}
-	conn := dialer.Connect(l.peerAddress, mediaService, linkOptions)
+	conn := n.config.Dialer.Connect(l.peerAddress, mediaService, linkOptions)
 	l.connections = newBundle(conn)
 	go func() {
 		path, err := conn.MeasurePath()
@@ -56,7 +49,6 @@ func (n *Node) connect(target *parent) link {
 			return
 		}
 		if path.MinRoundTrip >= minFarRoundTrip {
-			l.connections.isCongested = admission.isLimited(time.Now())
 			l.addFarConnections(conn)
 		}
 		n.update(func(tree *tree, now time.Duration) {

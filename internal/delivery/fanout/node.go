@@ -50,9 +50,7 @@ type Node struct {
 	epoch time.Time
 	// farChildren maps the ID of a bundle to its *farChild.
 	farChildren sync.Map
-	// linkAdmissions holds a *linkAdmission for each region of parents.
-	linkAdmissions sync.Map
-	bbrWarning     sync.Once
+	bbrWarning  sync.Once
 
 	mutex     sync.Mutex
 	tree      tree

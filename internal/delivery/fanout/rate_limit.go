@@ -120,29 +120,19 @@ func (r *laneRates) updateMinRoundTrip(now time.Time, lane int, path wire.Path) 
 	}
 }
 
-// rateLimiter applies laneRates and sendWindow to the connections of a parent's bundle. It has a goroutine only while they carry data.
+// rateLimiter applies laneRates to a bundle's connections. It has a goroutine only while they carry data.
 type rateLimiter struct {
-	mutex  sync.Mutex
-	rates  laneRates
-	window sendWindow
-	conns  [connectionCount]limitedConn
+	mutex sync.Mutex
+	rates laneRates
+	conns [laneCount]*wire.Conn
 	// usedUntil is laneUseDuration after each lane's last payload.
 	usedUntil [laneCount]time.Time
 	// activeUntil is zero unless the goroutine exists.
 	activeUntil time.Time
 }
 
-type limitedConn struct {
-	*wire.Conn
-	// laneLimit is from laneRates, and appliedLimit is the socket's. Each is 0 until it is first set.
-	laneLimit, appliedLimit int
-}
-
-// getConnectionLane returns the lane of the far link's connection with index.
-func getConnectionLane(index int) int { return max(index-controlCopyCount+1, controlLane) }
-
-// activate is called with each record and payload, for the connection with index.
-func (l *rateLimiter) activate(index int, conn *wire.Conn) {
+// activate is called with each payload.
+func (l *rateLimiter) activate(lane int, conn *wire.Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.activeUntil.IsZero() {
@@ -157,50 +147,28 @@ func (l *rateLimiter) activate(index int, conn *wire.Conn) {
 		}()
 	}
 	now := time.Now()
-	l.conns[index].Conn, l.activeUntil = conn, now.Add(rateLimitDuration)
-	if lane := getConnectionLane(index); lane != controlLane {
-		l.usedUntil[lane] = now.Add(laneUseDuration)
-	}
-}
-
-func (l *rateLimiter) startWindow() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.window.size, l.window.expiresAt = initialSendWindow, time.Now().Add(limitDuration)
+	l.conns[lane], l.activeUntil, l.usedUntil[lane] = conn, now.Add(rateLimitDuration), now.Add(laneUseDuration)
 }
 
 func (l *rateLimiter) measureLanes() (isActive bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now, paths := time.Now(), make([]wire.Path, 0, connectionCount)
-	l.rates.lowestLane = slices.IndexFunc(l.usedUntil[:], now.Before)
-	for index, conn := range slices.Backward(l.conns[:]) {
-		if conn.Conn == nil {
+	now := time.Now()
+	isActive, l.rates.lowestLane = now.Before(l.activeUntil), slices.IndexFunc(l.usedUntil[:], now.Before)
+	for lane, conn := range slices.Backward(l.conns[:]) {
+		if conn == nil {
 			continue
 		}
 		// The connection's receiving goroutine reports its failure.
 		if path, err := conn.MeasurePath(); err == nil && !path.IsIdle {
-			if lane := getConnectionLane(index); lane != controlLane {
-				l.conns[index].laneLimit = cmp.Or(l.rates.update(now, lane, path), conn.laneLimit)
+			if limit := l.rates.update(now, lane, path); limit > 0 {
+				_ = conn.LimitRate(limit)
 			}
-			paths = append(paths, path)
+			isActive = true
 		}
 	}
-	if len(paths) > 0 {
-		l.applyLimits(l.window.update(now, paths))
-	} else if !now.Before(l.activeUntil) {
+	if !isActive {
 		l.activeUntil = time.Time{}
 	}
-	return !l.activeUntil.IsZero()
-}
-
-func (l *rateLimiter) applyLimits(windowLimit int) {
-	for index, conn := range l.conns {
-		if conn.Conn != nil && l.window.isExhausted {
-			conn.Close()
-		} else if limit := min(cmp.Or(conn.laneLimit, maxLaneRate), windowLimit); conn.Conn != nil && limit != cmp.Or(conn.appliedLimit, maxLaneRate) {
-			l.conns[index].appliedLimit = limit
-			_ = conn.LimitRate(limit)
-		}
-	}
+	return isActive
 }

@@ -23,9 +23,6 @@ type Dialer struct {
 	Guard Guard
 	// DialSocket opens the connection below TLS. If it is nil, that is DialTCP.
 	DialSocket func(ctx context.Context, address string) (net.Conn, error)
-	// CheckRoundTrip, unless it is nil, can fail a connection before TLS adds kilobytes to the path's queue. It receives the kernel's
-	// measurement of the TCP handshake, or 0.
-	CheckRoundTrip func(roundTrip time.Duration) error
 }
 
 // DialTCP opens a TCP connection.
@@ -69,12 +66,6 @@ func (d Dialer) dialTransport(ctx context.Context, address, service string) (_ *
 	socket, err := d.DialSocket(ctx, address)
 	if err != nil {
 		return nil, nil, fmt.Errorf("connect to service %q: %w", service, err)
-	}
-	if d.CheckRoundTrip != nil {
-		if err := d.CheckRoundTrip(readRoundTrip(socket)); err != nil {
-			_ = socket.Close()
-			return nil, nil, fmt.Errorf("connect to service %q at %s: %w", service, address, err)
-		}
 	}
 	config, release := d.TLSConfig.Clone(), func() {}
 	if d.Guard != nil {

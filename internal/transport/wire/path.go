@@ -17,8 +17,6 @@ type Path struct {
 	DeliveryRate float64
 	// UnsentSize is the number of bytes that wait in the socket.
 	UnsentSize int
-	// UnacknowledgedSize is the number of bytes that have been sent and not acknowledged.
-	UnacknowledgedSize int
 	// IsIdle reports that the peer has acknowledged everything, so that the other fields may be old.
 	IsIdle bool
 }
@@ -35,16 +33,6 @@ func (c *Conn) MeasurePath() (path Path, err error) {
 	return path, err
 }
 
-// readRoundTrip returns 0 if the kernel has no measurement.
-func readRoundTrip(socket net.Conn) time.Duration {
-	var path Path
-	_ = controlDescriptor(socket, func(descriptor int) (err error) {
-		path, err = readPath(descriptor)
-		return err
-	})
-	return path.RoundTrip
-}
-
 // LimitRate waits for the handshake, and makes the kernel pace this end's packets at no more than bytesPerSecond.
 func (c *Conn) LimitRate(bytesPerSecond int) error {
 	return c.controlSocket(func(descriptor int) error { return limitRate(descriptor, bytesPerSecond) })
@@ -59,11 +47,7 @@ func (c *Conn) controlSocket(control func(descriptor int) error) error {
 	case <-c.done:
 		return c.Err()
 	}
-	return controlDescriptor(c.transport.getSocket(), control)
-}
-
-func controlDescriptor(conn net.Conn, control func(descriptor int) error) error {
-	socket, hasDescriptor := conn.(syscall.Conn)
+	socket, hasDescriptor := c.transport.getSocket().(syscall.Conn)
 	if !hasDescriptor {
 		return errors.ErrUnsupported
 	}

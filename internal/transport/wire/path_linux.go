@@ -19,8 +19,6 @@ func readPath(descriptor int) (Path, error) {
 		DeliveryRate: float64(info.Delivery_rate),
 		UnsentSize:   int(info.Notsent_bytes),
 		IsIdle:       info.Unacked == 0 && info.Notsent_bytes == 0,
-		// Bytes_sent also counts what a local queue has dropped, Bytes_acked can include the SYN, and a segment can be small.
-		UnacknowledgedSize: min(max(int(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0), int(info.Unacked)*int(info.Snd_mss)),
 	}, nil
 }
 
