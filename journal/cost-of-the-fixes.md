@@ -45,3 +45,33 @@ e70ce452 and 842e00b2 ran alternately, three times each, on an idle machine of 3
 | Takeovers | 0 | 1 in one run, whose commit p99 was 50 ms; not traced |
 
 Only the control nodes differ beyond the spread. The viewers had no tokens, and there were no bids, captions or replays, whose costs are in their bugs' entries.
+
+## The fixes after 2752ce7f
+
+2752ce7f and e8679f23 ran alternately, three times each, on an idle machine of 32 cores. Each run had three cases of `vaselka bench` side by side, each with its load generator on its own cores:
+
+- **Steady**, on 12 cores: 40 s with 20 channels, two archivers, and 3,000 viewers on synthetic traces and HTTP/2 over TLS. The scenario was written anew from the description above, so the two tables may not be comparable.
+- **Kills**, on 4 cores: `origin-crash.yaml`, shortened to 100 s and 15 kills of the writer.
+- **Starved**, on 4 cores: `starved-origin.yaml`, unchanged.
+
+| Case | Quantity, in the order of the runs | 2752ce7f | e8679f23 |
+|---|---|---|---|
+| Steady | Deal reach | 98.78, 98.80, 98.80% | 98.79, 98.80, 98.79% |
+| | Delivery p99 | 21, 13, 12 ms | 13, 12, 13 ms |
+| | Cores of edges | 2.05, 1.92, 1.93 | 1.95, 2.06, 1.98 |
+| | Cores of origins | 0.62, 0.56, 0.56 | 0.58, 0.60, 0.58 |
+| | Cores of archivers | 0.30, 0.16, 0.16 | 0.17, 0.17, 0.17 |
+| | Cores of control nodes | 0.28, 0.27, 0.27 | 0.28, 0.30, 0.28 |
+| | Cores of the router | 0.16, 0.15, 0.16 | 0.16, 0.17, 0.16 |
+| Kills | Longest time between parts | 296, 321, 311 ms | 283, 288, 271 ms |
+| Starved | The same, with half of the needed CPU time | 888, 699, 905\* ms | 335, 713\*, 584 ms |
+| | The same, with a fifth | 513, 3,877, 541\* ms | 682, 2,952\*, 1,805 ms |
+| | Frames that ten viewers lost | 0, 294, 0\* | 0, 492\*, 0 |
+| | Deal reach | 99.11, 98.44, 99.09%\* | 99.10, 96.62\*, 99.09% |
+
+\* An invalid run: the load generator's p99 timer delay was 69 ms with 2752ce7f, and 176 ms with e8679f23. All other runs were valid, and none violated a promise. No steady run had a takeover, and no kill lost a frame.
+
+In the steady case, every median lies within the earlier range, although those of edges and origins are 3 and 4% higher. A starved origin varies too much for two valid runs to show a difference.
+Each commit lost frames in one run, at a fifth of the CPU time. The worst deal reach and the most lost frames were in the invalid run of e8679f23.
+
+Not measured: whether f4460581 [lengthens a paused writer's time between parts](bugs/hang-608-regional-takeover-seals-without-etcd.md) with regions. A shortened `regions.yaml` did not start, because the machine lacked nftables.
