@@ -920,6 +920,10 @@ components:
               created_at: { type: string, format: date-time }
               settings: { $ref: "#/components/schemas/Settings" }
               revocation_id: { type: string, description: Changes whenever a viewer is revoked }
+              revoked_keys:
+                type: array
+                description: Never in a backup
+                items: { type: object, properties: { sha256: { type: string }, created_at: { type: string, format: date-time } } }
               name_release_seconds: { type: integer, description: The Unix time at which another channel of this name was last deleted }
               broadcast_labels:
                 type: array
@@ -945,6 +949,7 @@ components:
                   created_at: { type: string, format: date-time }
                   key_hashes: { type: array, items: { type: string } }
                   lacks_later_states: { type: boolean }
+                  has_grant: { type: boolean }
                   changed: { type: boolean }
               stream_keys:
                 type: array
@@ -1002,6 +1007,7 @@ components:
         renamed_names: { type: array, items: { type: string }, description: Channels that were not restored because one of another name has their ID }
         suspended_names: { type: array, items: { type: string }, description: "Restored channels that were, or may have been, suspended after the backup" }
         restricted_names: { type: array, items: { type: string }, description: "Channels that a recovery has made private or left without a stream key of the backup" }
+        conflicting_names: { type: array, items: { type: string }, description: "Channels that did not get the restrictions from after the backup, because access has been granted since their restore" }
         drained_regions: { type: array, items: { type: string }, description: Regions that a recovery has left drained }
         skipped_revocation_count: { type: integer, description: "Revoked certificates of another CA, which were not restored" }
         access_log_error: { type: string, description: Why the archive has not supplied all suspensions and revocations that followed the backup }

@@ -8,9 +8,9 @@ They had two causes: a change that nobody had appended was lost for good, and th
 Each history of etcd has 64 objects, `v1/access/HISTORY-SHARD`, with the newest state of each channel: its suspension, privacy, keys and revoked viewers, and the revision of that state.
 A control node reads a shard, has etcd confirm its cache, and swaps the shard if it differs. It does so at its start, after each change, and each second after an error. etcd is the only queue.
 
-A restore lists the objects, reads them at once, and applies the restrictions of each state that follows its backup. If it cannot read them, it marks the channels that it creates, and its repetition restricts those and clears the mark.
+A restore lists the objects, reads them at once, and applies the restrictions of each state that follows its backup. If it cannot read them, it marks the channels that it creates, and its repetition restricts those and clears the mark, [unless access has been granted since](bugs/hang-609-recovery-undoes-grants.md).
 
-- **A key is identified by its creation time,** which now has nanoseconds, because edges can read the store and a chosen key's hash permits a dictionary search. Adding a key again keeps its time.
+- **A key is identified by its creation time,** which now has nanoseconds, because edges can read the store and a chosen key's hash permits a dictionary search. Adding a key again keeps its time, [also after its revocation](bugs/hang-609-recovery-undoes-grants.md).
 - **A restored channel lists its revoked keys instead.** Otherwise the restore of an older backup by mistake would revoke the newer backup's keys (`TestRecoveryKeepsEveryKeyThatWasNotRevoked`).
 - **A deleted channel stays for 7 days,** as in etcd, or without a limit if it is suspended. After that, a backup's channel returns suspended, private and without keys (`TestForgottenDeletionReturnsAChannelWithoutAccess`).
 - **A wrong guess:** the first version wrote only a state that differed. A channel that went from private to public and back in an outage kept its old revision, so a backup from in between made it public. Every write of a channel is now copied.

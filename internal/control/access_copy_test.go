@@ -95,7 +95,7 @@ func TestRecoveryKeepsTheRestrictionsThatFollowedItsBackup(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		revokeViewer("resumed", "readmitted")
-		require.NoError(t, original.Channels.ReadmitViewer(ctx, keys["resumed"].ChannelID, "readmitted"))
+		require.NoError(t, original.Channels.ReadmitViewer(ctx, "resumed", keys["resumed"].ChannelID, "readmitted"))
 		_, err := original.ScopedTokens.Update(ctx, "leaked", func(tokenEntry) (admin.StoredToken, error) {
 			return admin.StoredToken{SHA256: hashToken("secret"), Scopes: []admin.Scope{admin.ScopeAdmin}}, nil
 		})

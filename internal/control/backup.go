@@ -45,7 +45,7 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	}
 	backup := admin.Backup{Version: backupVersion, Revision: revision, Channels: make(map[string]metadata.Channel, len(entries))}
 	for _, entry := range entries {
-		entry.Value.Origin = nil
+		entry.Value.Origin, entry.Value.RevokedKeys = nil, nil
 		backup.Channels[entry.Key] = entry.Value
 	}
 	backup.HistoryID, backup.RevokedTokenHashes = a.Channels.GetHistoryID(), map[string][]string{}
@@ -189,7 +189,7 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	result := admin.RestoreResult{
 		RestoredCount: len(backup.Channels) - len(outcome.ExistingNames) - len(outcome.RenamedNames), ExistingNames: append([]string{}, outcome.ExistingNames...),
 		RenamedNames: outcome.RenamedNames, SuspendedNames: outcome.SuspendedNames, DrainedRegions: drainedRegions, MissingOutputs: missingOutputs,
-		RestrictedNames: outcome.RestrictedNames, SkippedRevocationCount: skippedRevocationCount,
+		RestrictedNames: outcome.RestrictedNames, ConflictingNames: outcome.ConflictingNames, SkippedRevocationCount: skippedRevocationCount,
 	}
 	if accessLogErr != nil {
 		result.AccessLogError = accessLogErr.Error()

@@ -128,7 +128,10 @@ func (a *API) createKey(request *http.Request, body admin.CreateKeyRequest) (adm
 	if err != nil {
 		return admin.IssuedKey{}, err
 	}
-	err = a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
+	err = a.updateKeys(request, func(channel *metadata.Channel, keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
+		if channel.Origin != nil && slices.Contains(channel.Origin.KeyHashes, key.SHA256) {
+			channel.RecordGrant()
+		}
 		if index := slices.IndexFunc(keys, func(other metadata.StreamKey) bool { return other.SHA256 == key.SHA256 }); index >= 0 {
 			key = keys[index] // With a new CreatedAt, a recovery would take it for a revoked key.
 		}
@@ -149,7 +152,7 @@ func (a *API) createKey(request *http.Request, body admin.CreateKeyRequest) (adm
 
 func (a *API) revokeKey(request *http.Request) error {
 	keyID := request.PathValue("id")
-	err := a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
+	err := a.updateKeys(request, func(_ *metadata.Channel, keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
 		index := slices.IndexFunc(keys, func(key metadata.StreamKey) bool { return key.ID() == keyID })
 		if index < 0 {
 			return nil, newError(http.StatusNotFound, "channel %q has no stream key with the ID %.80q", request.PathValue("name"), keyID)
@@ -163,14 +166,15 @@ func (a *API) revokeKey(request *http.Request) error {
 	return cmp.Or(a.confirmRevocation(request.Context(), request.PathValue("name")), err)
 }
 
-// updateKeys replaces a channel's keys with the result of modify, which receives a copy of them.
-func (a *API) updateKeys(request *http.Request, modify func([]metadata.StreamKey) ([]metadata.StreamKey, error)) error {
+// updateKeys replaces a channel's keys with the result of modify, which receives the channel and a copy of them.
+func (a *API) updateKeys(request *http.Request, modify func(*metadata.Channel, []metadata.StreamKey) ([]metadata.StreamKey, error)) error {
 	_, err := a.Channels.Update(request.Context(), request.PathValue("name"), func(entry channelEntry) (channel metadata.Channel, err error) {
 		if !entry.Exists() {
 			return channel, newUnknownChannelError(entry.Key)
 		}
 		channel = entry.Value
-		channel.StreamKeys, err = modify(slices.Clone(channel.StreamKeys))
+		keys, err := modify(&channel, slices.Clone(channel.StreamKeys))
+		channel.SetStreamKeys(keys)
 		return channel, err
 	})
 	return err

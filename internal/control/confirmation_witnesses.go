@@ -69,7 +69,7 @@ func (a *API) confirmOrRemoveKey(request *http.Request, key metadata.StreamKey) 
 	if cause == nil {
 		return nil
 	}
-	err := a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
+	err := a.updateKeys(request, func(_ *metadata.Channel, keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
 		return slices.DeleteFunc(keys, func(other metadata.StreamKey) bool { return other.SHA256 == key.SHA256 }), nil
 	})
 	return fmt.Errorf("no key was issued: %s", errors.Join(cause, err).Error())

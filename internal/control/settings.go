@@ -46,6 +46,9 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 		assignWithRevision(&settings.ThinnedRung, &revisions.ThinnedRung, patch.ThinnedRung)
 		assignIfSet(&settings.IsSuspended, patch.IsSuspended)
 		assignIfSet(&settings.Region, patch.Region)
+		if patch.IsPublic != nil && *patch.IsPublic || patch.IsSuspended != nil && !*patch.IsSuspended {
+			entry.Value.RecordGrant()
+		}
 		if patch.Labels != nil {
 			state, err := a.readState(request.Context(), entry.Key)
 			if err != nil {

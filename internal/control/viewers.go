@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -88,7 +89,11 @@ func (a *API) readmitViewer(request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return a.Channels.ReadmitViewer(request.Context(), viewer.ChannelID, viewer.ViewerID)
+	name := request.PathValue("name")
+	if err = a.Channels.ReadmitViewer(request.Context(), name, viewer.ChannelID, viewer.ViewerID); errors.Is(err, metadata.ErrUnknownChannel) {
+		return newUnknownChannelError(name)
+	}
+	return err
 }
 
 func (a *API) listRevokedViewers(request *http.Request, _ noBody) (list admin.RevokedViewerList, err error) {
@@ -103,7 +108,7 @@ func (a *API) listRevokedViewers(request *http.Request, _ noBody) (list admin.Re
 func (a *API) restoreRevokedViewers(ctx context.Context, viewers []metadata.RevokedViewer, backup metadata.ChannelBackup) error {
 	existingIDs := map[uint64]bool{}
 	for _, entry := range a.Channels.ListCached() {
-		existingIDs[entry.Value.ID] = !entry.Value.LacksLaterStatesOf(backup)
+		existingIDs[entry.Value.ID] = !entry.Value.LacksLaterStatesOf(backup) || entry.Value.Origin.HasGrant
 	}
 	viewers = slices.DeleteFunc(slices.Clone(viewers), func(viewer metadata.RevokedViewer) bool { return existingIDs[viewer.ChannelID] })
 	return a.Channels.RestoreRevokedViewers(ctx, viewers)

@@ -39,6 +39,23 @@ func (c Channel) DescribeAccess() AccessState {
 	return state
 }
 
+// maxRevokedKeyCount limits Channel.RevokedKeys.
+const maxRevokedKeyCount = 4
+
+// SetStreamKeys replaces the keys. One of RevokedKeys gets its CreatedAt back, so that a recovery does not take it for revoked.
+func (c *Channel) SetStreamKeys(keys []StreamKey) {
+	// An earlier release's time has only seconds, so it could make another key of that second valid again.
+	revoked := slices.DeleteFunc(slices.Concat(c.RevokedKeys, c.StreamKeys), func(key StreamKey) bool { return key.CreatedAt.Nanosecond() == 0 })
+	c.StreamKeys = slices.Clone(keys)
+	for keyIndex, key := range keys {
+		if index := slices.IndexFunc(revoked, func(other StreamKey) bool { return other.SHA256 == key.SHA256 }); index >= 0 {
+			c.StreamKeys[keyIndex] = revoked[index]
+			revoked = slices.Delete(revoked, index, index+1)
+		}
+	}
+	c.RevokedKeys = revoked[max(0, len(revoked)-maxRevokedKeyCount):]
+}
+
 // IsExpired reports whether the channel is deleted, and etcd would have reclaimed its last state by now.
 func (s AccessState) IsExpired(now time.Time) bool {
 	return !s.DeletedAt.IsZero() && !s.IsSuspended && now.Sub(s.DeletedAt) > deletedChannelRetention

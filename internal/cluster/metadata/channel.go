@@ -47,6 +47,8 @@ type Channel struct {
 	NameReleaseSeconds int64 `json:"name_release_seconds,omitempty"`
 	// Origin is nil unless a restore has created the channel from a backup of another history.
 	Origin *BackupOrigin `json:"origin,omitempty"`
+	// RevokedKeys has the last keys that SetStreamKeys has removed. Backups omit it.
+	RevokedKeys []StreamKey `json:"revoked_keys,omitempty"`
 }
 
 // StreamKey is the stored form of a secret that authorizes an encoder.

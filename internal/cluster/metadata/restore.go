@@ -46,6 +46,8 @@ type RestoreOutcome struct {
 	SuspendedNames []string
 	// RestrictedNames have been made private, or have lost a stream key, by ChannelBackup.LaterStates.
 	RestrictedNames []string
+	// ConflictingNames have not got the restrictions of ChannelBackup.LaterStates, because of BackupOrigin.HasGrant.
+	ConflictingNames []string
 }
 
 // Restore creates those of backup's channels whose names and IDs do not exist. One that has been deleted returns as it was then,
@@ -75,6 +77,7 @@ func (c *Channels) Restore(ctx context.Context, backup ChannelBackup) (outcome R
 			}
 			slices.Sort(outcome.SuspendedNames)
 			slices.Sort(outcome.RestrictedNames)
+			slices.Sort(outcome.ConflictingNames)
 			return outcome, c.client.replaceEmptySuffix(ctx, restoredHistorySuffix)
 		}
 	}
@@ -89,6 +92,8 @@ type BackupOrigin struct {
 	IsChanged bool `json:"changed,omitempty"`
 	// LacksLaterStates is ChannelBackup.LacksLaterStates of the backup's last restore.
 	LacksLaterStates bool `json:"lacks_later_states,omitempty"`
+	// HasGrant reports that an operator has granted access while LacksLaterStates was set. That is newer than those states.
+	HasGrant bool `json:"has_grant,omitempty"`
 }
 
 func newBackupOrigin(channel Channel, createdAt time.Time) *BackupOrigin {

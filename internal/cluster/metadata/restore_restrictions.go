@@ -9,11 +9,25 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-var errChannelReplaced = errors.New("the channel has been deleted or completed during the restore")
+var (
+	errChannelReplaced = errors.New("the channel has been deleted or completed during the restore")
+	errChannelHasGrant = errors.New("access to the channel has been granted since its restore")
+)
 
 // LacksLaterStatesOf reports whether a restore of backup has created the channel without all of ChannelBackup.LaterStates.
 func (c Channel) LacksLaterStatesOf(backup ChannelBackup) bool {
 	return c.Origin != nil && c.Origin.LacksLaterStates && c.Origin.CreatedAt.Equal(backup.CreatedAt)
+}
+
+// RecordGrant keeps a repeated restore from undoing a grant of access, and reports whether that has changed c.
+func (c *Channel) RecordGrant() bool {
+	if c.Origin == nil || !c.Origin.LacksLaterStates || c.Origin.HasGrant {
+		return false
+	}
+	origin := *c.Origin
+	origin.HasGrant = true
+	c.Origin = &origin
+	return true
 }
 
 // completeChannel returns a channel for which LacksLaterStatesOf is true with the restrictions that backup now has.
@@ -25,6 +39,7 @@ func (b ChannelBackup) completeChannel(channel Channel, backupKeys []StreamKey) 
 }
 
 // completeChannels restricts those of entries that an earlier restore of backup has created without all later states, and adds them to outcome.
+// It only names one with BackupOrigin.HasGrant.
 func (c *Channels) completeChannels(ctx context.Context, entries []Entry[Channel], backup ChannelBackup, outcome *RestoreOutcome) error {
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -35,13 +50,17 @@ func (c *Channels) completeChannels(ctx context.Context, entries []Entry[Channel
 			continue
 		}
 		group.Go(func() error {
-			var previous Channel
-			current, err := c.Update(ctx, listed.Key, func(entry Entry[Channel]) (Channel, error) {
+			var previous, channel Channel
+			hasRevokedViewers := slices.ContainsFunc(states, func(state AccessState) bool { return len(state.RevokedViewers) > 0 })
+			_, err := c.Update(ctx, listed.Key, func(entry Entry[Channel]) (Channel, error) {
 				if previous = entry.Value; previous.ID != listed.Value.ID || !previous.LacksLaterStatesOf(backup) {
 					return previous, errChannelReplaced
 				}
-				channel := backup.completeChannel(previous, backup.findStreamKeys(listed.Key, previous.ID))
-				if channel.RevocationID != 0 || slices.ContainsFunc(states, func(state AccessState) bool { return len(state.RevokedViewers) > 0 }) {
+				channel = backup.completeChannel(previous, backup.findStreamKeys(listed.Key, previous.ID))
+				if previous.Origin.HasGrant {
+					return previous, errChannelHasGrant
+				}
+				if channel.RevocationID != 0 || hasRevokedViewers {
 					channel.RevocationID = GenerateRevocationID()
 				}
 				return channel, nil
@@ -51,8 +70,15 @@ func (c *Channels) completeChannels(ctx context.Context, entries []Entry[Channel
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			outcome.addRestrictions(listed.Key, previous.Settings.IsSuspended != current.Value.Settings.IsSuspended, hasLostAccess(previous, current.Value))
-			return err
+			isSuspended, isRestricted := previous.Settings.IsSuspended != channel.Settings.IsSuspended, hasLostAccess(previous, channel)
+			if !errors.Is(err, errChannelHasGrant) {
+				outcome.addRestrictions(listed.Key, isSuspended, isRestricted)
+				return err
+			}
+			if isSuspended || isRestricted || hasRevokedViewers {
+				outcome.ConflictingNames = append(outcome.ConflictingNames, listed.Key)
+			}
+			return nil
 		})
 	}
 	return group.Wait()

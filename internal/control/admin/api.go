@@ -233,6 +233,8 @@ type RestoreResult struct {
 	SuspendedNames []string `json:"suspended_names,omitempty"`
 	// RestrictedNames lists the channels that were made private, or lost a stream key, after the backup, and so have now.
 	RestrictedNames []string `json:"restricted_names,omitempty"`
+	// ConflictingNames lists the channels that lack restrictions from after the backup, because access has been granted since their restore.
+	ConflictingNames []string `json:"conflicting_names,omitempty"`
 	// DrainedRegions lists the regions that a recovery has left drained.
 	DrainedRegions []string `json:"drained_regions,omitempty"`
 	// SkippedRevocationCount counts the revoked certificates that were not restored because another authority has issued them.
