@@ -21,3 +21,4 @@ A time of whole seconds is not given back, because it could stand for another, r
   A state would have to tell inherited restrictions from new ones, as it does for keys. That was not attempted. Deleting that history's objects in `v1/access/` avoids it.
 - A recovery names no channel for its revoked viewers.
 - Keys with the fifth release's times, and keys that four later revocations have displaced, are still dropped. That release's readmissions reach the copy only with the channel's next write.
+- Each revocation or readmission lists and copies all of its channel's revoked viewers. With 9,000, the independent test measured 2.56 and 2.61 s of CPU time for 50 revocations, against 0.63 s before the copy (one run).
