@@ -74,4 +74,6 @@ Only the control nodes differ beyond the spread. The viewers had no tokens, and 
 In the steady case, every median lies within the earlier range, although those of edges and origins are 3 and 4% higher. A starved origin varies too much for two valid runs to show a difference.
 Each commit lost frames in one run, at a fifth of the CPU time. The worst deal reach and the most lost frames were in the invalid run of e8679f23.
 
-Not measured: whether f4460581 [lengthens a paused writer's time between parts](bugs/hang-608-regional-takeover-seals-without-etcd.md) with regions. A shortened `regions.yaml` did not start, because the machine lacked nftables.
+**With regions, a paused writer costs about 290 ms more,** which we attribute to [the read before a seal](bugs/hang-608-regional-takeover-seals-without-etcd.md), but did not isolate. 2752ce7f and 893abb89 alternated three times on 32 cores.
+Each time, three clusters of `regions.yaml` ran side by side for 62 s, with five pauses of a writer. The longest time between parts was 659 to 710 ms in the five valid runs before, and 885 to 1,003 ms in the seven valid ones after,
+of which one missed the target of 1 s. The invalid runs had 696 ms and 1.6 to 3.3 s before, on a starved host, and 915 and 1,094 ms after. No run lost a frame.

@@ -44,6 +44,7 @@ A child of an earlier release admits all links, and a parent of one has no windo
 
 An independent test of the fix raised the round trip of a wide link from 80 to 600 ms for 1 s. Every far viewer, also of 240p, then starved for 3.6 to 6 s (3 of 3 runs), and for 7 and 18 s if the route
 stayed at 300 ms. Without the fix, that costs at most 1 s. A link that the application limits has almost nothing in flight, so the window began near its minimum and grew by 4% a step, and the minimum round trip never grew.
+With jitter up to 550 ms, far viewers got nothing for 25 to 46 s, and at a steady 470 ms nothing at all: our guess that no edge stays current beyond 450 ms was wrong, since they play at 520.
 A spike needs no overloaded link, and the fix left the old bug in one of its two test runs, so we judged the new bug worse.
 
 A next attempt must tell a queue that the product fills from a delay that it does not cause: start a window only while connections have unsent bytes or the delay has lasted, and lift it if reducing the rate does not lower the delay.
