@@ -31,12 +31,13 @@ func (s State) findDiscontinuityLimit() uint64 {
 // whether the numbers start again.
 func (s State) selectFirstDiscontinuityCount(firstSequence uint64) (count uint64, isRestarted bool) {
 	count = s.findDiscontinuityLimit()
+	isRestarted = !s.IsOpen() && count > maxInheritedDiscontinuityCount
 	// A player that was refused or offline has not seen the previous timeline's end, however long ago that was. Only the floor
 	// shows that a name without a state may have had one.
 	if s.ChannelID != 0 || s.SequenceLimit != 0 {
 		count++
 	}
-	if isRestarted = !s.IsOpen() && count > maxInheritedDiscontinuityCount; isRestarted {
+	if isRestarted {
 		count = 0
 	} else if count > max(maxInheritedDiscontinuityCount, firstSequence/2) && count <= firstSequence {
 		return firstSequence, false // An earlier release has numbered the broadcast, and marks a loss in this way.

@@ -14,3 +14,6 @@ The floor of reclaimed states had the same gap, for a show that starts over two 
 show that starts after the previous reclamation. By calculation, a cluster that always has short shows reaches the limit of 500,000, and so a new stream ID, in over a year.
 
 **Test.** `TestNextBroadcastHasAHigherDiscontinuityCountHoweverLateItStarts`.
+
+**A regression.** A restore caps the number at the largest that a show may inherit, and the added 1 then restarted it at once. The limit is now compared before the addition.
+`TestURLEndsWhenDiscontinuityNumbersStartAgain` showed it in CI.
