@@ -19,5 +19,4 @@
 **Costs.** After a fault, `cue.ended` is up to 3 s later, and a timely extension can reopen a lot that viewers have seen end. The steps add about one byte per ID to a record, and two to etcd, if sequences are consecutive.
 A client that repeats a forgotten bid gets 503 until the lot has left the playlists, so the guide says when to stop.
 
-**What remains.** A writer cannot await a control node that has had no connection to it: that node's timely bid gets 503 after 2 s. A lot leaves the records 16 s after its end, and a repetition then gets 404.
-No bounded state recognizes repetitions for ever, and 503 for every bid on such a lot would never let a client stop. The history says whether the bid took effect.
+**What remains.** A writer cannot await a control node that has had no connection to it: that node's timely bid gets 503 after 2 s. A repetition after the lot has left the records has [its own entry](state-602-repetition-after-a-cue-has-left.md).

@@ -148,6 +148,9 @@ func (l cueList) applyCommand(command CueCommand, dates commandDates) (cueList, 
 		return nil, fmt.Errorf("%w: cue %q has already ended in this broadcast; use another ID", ErrCueConflict, command.ID)
 	case command.Action == CueStart:
 		return l.startCue(command.Cue, dates)
+	case index < 0 && command.IsIDUsed && command.Sequence != 0:
+		return nil, fmt.Errorf("%w: cue %q ended over %v ago, and the writer no longer has its updates; a repetition has no effect",
+			ErrCueOutcomeUnknown, command.ID, media.Retention)
 	case index < 0:
 		return nil, fmt.Errorf("%w: no cue has the ID %q", ErrCueNotRunning, command.ID)
 	case command.Action == CueUpdate:

@@ -283,10 +283,67 @@ func TestRepeatedBidGetsAConflictOnlyIfItIsKnownToHaveHadNoEffect(t *testing.T) 
 	}
 }
 
-func TestKnownIssueBidThatIsRepeatedLongAfterTheLotGetsNotFound(t *testing.T) {
-	s := startSimulatorWithCue(t, "DURATION=3", "PRICE=1")
+func TestBidThatIsRepeatedLongAfterTheLotGetsItsOutcome(t *testing.T) {
+	for _, isSoldOut := range []bool{false, true} {
+		s := startSimulatorWithCue(t, "DURATION=3", "PRICE=1")
+		require.NoError(t, decideCommand(t, s, buildSequencedBid(2)).Err)
+		require.NoError(t, decideCommand(t, s, buildSequencedBid(4)).Err)
+		if isSoldOut {
+			require.NoError(t, decideCommand(t, s, sellOut).Err)
+		}
+		s.takeOver()
+		s.runFor(5 * time.Minute)
+		for sequence, expected := range map[int]error{2: nil, 3: packager.ErrCueConflict, 4: nil, 5: packager.ErrCueNotRunning} {
+			result := decideCommand(t, s, buildSequencedBid(sequence))
+			if require.ErrorIs(t, result.Err, expected, "sequence %d", sequence); expected == nil {
+				require.Equal(t, buildCue("", "DURATION=3", "PRICE=4").Attributes, result.Cues[0].Attributes)
+			}
+			require.Empty(t, s.lastRecord().Cues)
+		}
+		require.ErrorIs(t, decideCommand(t, s, buildBid(6, 0, 0)).Err, packager.ErrCueNotRunning, "an update without a sequence is no repetition")
+		s.takeOver()
+		require.ErrorIs(t, decideCommand(t, s, buildSequencedBid(2)).Err, packager.ErrCueOutcomeUnknown)
+		unknown := buildSequencedBid(2)
+		unknown.ID = "unknown"
+		require.ErrorIs(t, decideCommand(t, s, unknown).Err, packager.ErrCueNotRunning)
+	}
+}
+
+func TestBidForAForgottenLotGetsNoFinalRefusal(t *testing.T) {
+	s := startSimulatorWithCue(t, "DURATION=1", "PRICE=1")
 	require.NoError(t, decideCommand(t, s, buildSequencedBid(2)).Err)
-	s.runFor(5*time.Second + media.Retention)
-	require.ErrorIs(t, decideCommand(t, s, buildSequencedBid(2)).Err, packager.ErrCueNotRunning, "if the repetition succeeds, make this test assert that")
-	t.Skip("expected failure of STATE-602: the repetition of a bid that has taken effect gets 404")
+	for index := range media.CueHistoryLength {
+		s.runFor(time.Second)
+		require.NoError(t, decideCommand(t, s, packager.CueCommand{Cue: buildCue(fmt.Sprint("lot-", index), "DURATION=1")}).Err)
+	}
+	require.NoError(t, decideCommand(t, s, buildSequencedBid(2)).Err)
+	s.runFor(2 * media.Retention)
+	require.ErrorIs(t, decideCommand(t, s, buildSequencedBid(2)).Err, packager.ErrCueOutcomeUnknown)
+}
+
+func TestCommandThatIsAcceptedInABacklogCanBeRepeated(t *testing.T) {
+	start := packager.CueCommand{Cue: buildCue("short", "DURATION=1")}
+	start.StartDate = epoch.Add(2 * time.Second)
+	for name, test := range map[string]struct {
+		command      packager.CueCommand
+		expectedLate error
+	}{
+		"start": {start, packager.ErrCueConflict}, "update": {buildUpdate("PRICE=2"), packager.ErrCueNotRunning},
+		"bid": {buildSequencedBid(2), nil}, "end": {sellOut, packager.ErrCueNotRunning},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSimulatorWithCue(t, "DURATION=5", "PRICE=1")
+			s.now = s.now.Add(35 * time.Second) // The writer is paused, and the host is not.
+			accepted := decideCommand(t, s, test.command)
+			require.NoError(t, accepted.Err)
+			s.runFor(media.Retention - 2*time.Second)
+			require.Empty(t, s.lastRecord().Cues, "the backlog must shorten the cue's time in the records")
+			repeated := decideCommand(t, s, test.command)
+			require.NoError(t, repeated.Err)
+			require.True(t, repeated.Cues[0].HasSameState(accepted.Cues[0]))
+			s.runFor(3 * time.Second)
+			require.ErrorIs(t, decideCommand(t, s, test.command).Err, test.expectedLate)
+			require.Empty(t, s.lastRecord().Cues)
+		})
+	}
 }

@@ -141,11 +141,19 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 	commandDate := calculateCommandDate(header)
 	// A late host's next frames may have been captured during the gaps.
 	nextFrameDate := cmp.Or(header.GapStartDate, commandDate).Truncate(time.Millisecond)
-	cues = cues.dropExpired(commandDate, nextFrameDate)
-	previous, isChanged := cues, false
+	previous, isChanged := cues.dropExpired(commandDate, nextFrameDate), false
+	p.addDroppedCues(cues, previous)
+	cues = previous
 	for _, pending := range p.pendingCues {
 		pending.command = p.resolveCommand(pending)
 		dates := commandDates{record: commandDate, effect: nextFrameDate, request: pending.earliestRequestDate, proven: pending.provenDate}
+		if dropped := p.findDroppedCue(pending.command, now); dropped != nil && cues.findNewest(pending.command.ID) < 0 {
+			*pending.result = CueResult{IsDecided: true, Position: header.Position}
+			if _, pending.result.Err = dropped.applyCommand(pending.command, dates); pending.result.Err == nil {
+				pending.result.Cues = dropped
+			}
+			continue
+		}
 		undone := p.findUndoneCue(pending.command, commandDate)
 		if undone != nil {
 			dates.effect = undone.FirstStartDate()
@@ -167,6 +175,7 @@ func (p *Packager) takeCues(header *media.Header, startTime int64, now time.Time
 		}
 		if changed != nil && err == nil {
 			cues, p.recentCues, isChanged = changed, p.recentCues.add(pending.command.ID), true
+			p.setChangeTime(pending.command.ID, now)
 		}
 		*pending.result = CueResult{IsDecided: true, Position: header.Position, Err: err}
 		if err == nil {
