@@ -116,10 +116,12 @@ func (t MessageType) Lane() Lane {
 	}
 }
 
-// IsReversible reports whether a node that cannot connect to another region sends this type on a connection from there. These types tell a
-// writer of the fault, and complete its handover. The others must fail, because they show whether an encoder can be forwarded.
-func (t MessageType) IsReversible() bool {
-	return slices.Contains([]MessageType{TypeRegionLeaseGrant, TypeSeal, TypeList, TypeFetch, TypeFetchTail, TypePlaylistQuery}, t)
+// IsReversible reports whether a node that cannot connect to another region sends the message on a connection from there. Such messages
+// tell a writer of the fault, complete a takeover that its region has asked for, and let that region's encoders follow. Any other
+// query must fail, because it shows whether its sender can forward an encoder.
+func (m *Message) IsReversible() bool {
+	types := []MessageType{TypeRegionLeaseGrant, TypeQueryReply, TypeSeal, TypeList, TypeFetch, TypeFetchTail, TypePlaylistQuery}
+	return slices.Contains(types, m.Type) || m.Type == TypeWitnessQuery && m.IsRegionUnfit
 }
 
 // Status is the outcome of a request.
@@ -181,7 +183,8 @@ type Message struct {
 	GrantAge     time.Duration
 	// GrantRequestedAt is the time on the writer's clock at which it requested that grant, or 0.
 	GrantRequestedAt time.Duration
-	// IsRegionUnfit reports, in TypeRegionLeaseGrant and TypeHandover, that the sender's region cannot carry a show.
+	// IsRegionUnfit reports, in TypeRegionLeaseGrant and TypeHandover, that the sender's region cannot carry a show. In
+	// TypeWitnessQuery, it reports that the receiver's region has asked for the takeover.
 	IsRegionUnfit bool
 	// IsDiskLagging accompanies Health, and reports that one write of the sender's after another is slow.
 	IsDiskLagging bool

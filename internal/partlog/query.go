@@ -50,7 +50,7 @@ func (t *takeover) advanceQuery() {
 	}
 	t.witnessesAskedAt = now
 	for _, member := range t.channel.state.Members[1:] {
-		t.node.send(member.Name, &Message{Type: TypeWitnessQuery, Key: t.key})
+		t.node.send(member.Name, &Message{Type: TypeWitnessQuery, Key: t.key, IsRegionUnfit: t.delegatedAt != 0})
 	}
 }
 

@@ -1,6 +1,7 @@
 package partlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -97,8 +98,10 @@ func (w *Writer) awaitsEvacuation() bool {
 func (t *takeover) delegate() {
 	c := t.channel
 	c.failAcquisitions(c.evacuate())
+	// An encoder may be between two attempts when the query ends, so the result is kept for its next one.
+	t.evacuatedAt = cmp.Or(t.evacuatedAt, t.node.readClock())
 	// The next takeover asks the writer again. One that has frozen the local writer must finish if the region recovers.
-	if (t.reports == nil || c.writer == nil) && (t.node.readClock()-t.startedAt > failureTimeout || !c.state.HasWriter()) {
+	if (t.reports == nil || c.writer == nil) && (t.node.readClock()-t.evacuatedAt > failureTimeout || !c.state.HasWriter()) {
 		c.takeover = nil
 	}
 }

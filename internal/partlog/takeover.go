@@ -41,6 +41,8 @@ type takeover struct {
 	isQueued bool
 	// delegatedAt is when an origin of the channel's region, which cannot replace the writer itself, last asked for this takeover, or 0.
 	delegatedAt time.Duration
+	// evacuatedAt is when this takeover first asked another region to replace it, or 0.
+	evacuatedAt time.Duration
 
 	writerQuery
 	// reports has one entry per member, which is nil until it answers. It is empty until the first seals.
@@ -77,7 +79,8 @@ func (c *channel) startTakeover(cause Cause) {
 
 func (t *takeover) receive(message *Message) {
 	c := t.channel
-	if message.Type != TypeFenceReply && c.state.findMember(message.Sender.Name) >= 0 {
+	// A member that cannot connect to this node could send it no report.
+	if message.Type != TypeFenceReply && !message.IsReversed && c.state.findMember(message.Sender.Name) >= 0 {
 		t.reachedAt = t.node.readClock()
 	}
 	switch message.Type {

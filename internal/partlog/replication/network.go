@@ -144,7 +144,7 @@ func (s *Service) sendToPeer(links *peerLinks, message *partlog.Message) {
 	fields, payload := message.Marshal()
 	isFailing := links.inbound != nil && isDistant && time.Since(links.failedAt) < 2*dialOptions.SilenceTimeout
 	// A paused origin is silent on both connections. It would find every repetition of a request in its socket, and answer each.
-	if isFailing && message.Type.IsReversible() && links.inbound.MeasureSilence() < dialOptions.SilenceTimeout {
+	if isFailing && message.IsReversible() && links.inbound.MeasureSilence() < dialOptions.SilenceTimeout {
 		_ = links.inbound.Send(wire.MessageType(message.Type), fields) // The protocol repeats a lost message.
 	}
 	link := links.lanes[lane]
@@ -159,7 +159,7 @@ func (s *Service) newLink(links *peerLinks, lane partlog.Lane) *wire.Link {
 		Address: origin.PeerAddress, Service: serviceName, Dialer: s.config.Dialer, Options: dialOptions,
 		OnMessage: func(received wire.Message) {
 			message, err := partlog.UnmarshalMessage(partlog.MessageType(received.Type), received.Body)
-			if err == nil && message.Type.IsReversible() && message.Sender.Name == origin.Name {
+			if err == nil && message.IsReversible() && message.Sender.Name == origin.Name {
 				message.IsReversed = true
 				s.post(func() {
 					links.heardAt = time.Now()

@@ -11,6 +11,7 @@ import (
 	"vaselka/internal/cluster/metadata/metadatatest"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/partlog"
+	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/memnet"
 )
 
@@ -41,6 +42,32 @@ func TestChannelLeavesARegionToWhichNoOtherCanConnect(t *testing.T) {
 		successor := c.origins[c.findOrigin(state.WriterName())]
 		successor.waitForRecords(t, records)
 		require.Empty(t, successor.ListFitRegions())
+	})
+}
+
+func TestChannelLeavesAnUnreachableRegionWithoutItsWriter(t *testing.T) {
+	memnet.RunTest(t, func(t *testing.T) {
+		c := startTwoRegions(t, true)
+		writer := c.acquire(0, channel)
+		records := commitRecords(t, writer, getFirstPosition(writer), 5)
+		time.Sleep(2 * time.Second)
+		require.Equal(t, "eu", c.readState(channel).Region)
+		c.origins[0].stop()
+		stopTime := time.Now()
+		state := c.waitForState(func(state partlog.State) bool { return state.Region == "us" })
+		require.Less(t, time.Since(stopTime), 2*time.Second)
+		require.Equal(t, writer.Timeline, state.Timeline)
+		c.origins[c.findOrigin(state.WriterName())].waitForRecords(t, records)
+	})
+}
+
+func TestOriginOfAnUnreachableRegionForwardsToTheDistantWriterAtOnce(t *testing.T) {
+	memnet.RunTest(t, func(t *testing.T) {
+		c := startTwoRegions(t, true)
+		c.acquire(2, channel)
+		time.Sleep(2 * time.Second)
+		_, err := c.origins[0].Acquire(t.Context(), partlog.AcquireRequest{Channel: channel, ChannelID: channelID})
+		require.Equal(t, &replication.RemoteWriterError{Node: c.origins[2].node}, err)
 	})
 }
 

@@ -170,6 +170,25 @@ func TestEncoderBeyondAFailedLinkIsSentThroughTheThirdRegion(t *testing.T) {
 	})
 }
 
+func TestEncoderThatIsBetweenAttemptsGetsTheDetourOfAnUnfitRegion(t *testing.T) {
+	forEachRegionalWorld(t, 3, func(w *world) {
+		hosts, c := w.listRegionHosts(0), w.channels[1]
+		w.restartRegionAfter(hosts[1:], time.Minute, false)
+		w.runUntil(w.now + 5*time.Second)
+		w.blockLink(c.listMembers()[0], hosts[0], time.Minute)
+		var result error
+		acquire := func() {
+			hosts[0].process.node.Acquire(partlog.AcquireRequest{Channel: c.name, ChannelID: c.id}, func(_ *partlog.Writer, err error) { result = err })
+		}
+		acquire()
+		w.runUntil(w.now + partlog.ProgressTimeout + 500*time.Millisecond) // The query of the writer ends meanwhile.
+		acquire()
+		w.runUntil(w.now + 100*time.Millisecond)
+		remote, isRemote := errors.AsType[*partlog.RemoteWriterError](result)
+		w.require(isRemote && remote.IsDetour, "the second attempt got %v", result)
+	})
+}
+
 func TestKnownIssueFailedLinkPausesAnAssignedShow(t *testing.T) {
 	var delay time.Duration
 	forEachRegionalWorld(t, 1, func(w *world) {
