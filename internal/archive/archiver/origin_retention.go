@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,7 +16,7 @@ import (
 // A chunk that an archiver has collected can wait in its spool for a whole outage of the store, and no other archiver has it. So the
 // origin retains the file until its upload, or until a write needs the space. See journal/bugs/loss-609-one-archiver-has-the-only-copy.md.
 
-// collectedListKey has the keys of the collected chunks, one a line, for the next process. A key without a file has no effect.
+// collectedListKey has the keys of the collected chunks, one a line in the order of their collection, for the next process. A key without a file has no effect.
 const collectedListKey = "collected-chunks"
 
 // loadChunks offers the chunks of an earlier process. Without a readable list, none is evicted until it has been collected again.
@@ -24,15 +25,15 @@ func (s *OriginSpool) loadChunks(ctx context.Context) {
 	if err != nil && !errors.Is(err, archive.ErrNotFound) {
 		s.warn("the list of collected chunks was not read", "error", err)
 	}
-	isCollected := map[string]bool{}
-	for key := range strings.FieldsSeq(string(list)) {
-		isCollected[key] = true
-	}
-	entries := s.spool.loadEntries(ctx)
+	entries, entriesByKey := s.spool.loadEntries(ctx), map[string]*spoolEntry{}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, entry := range entries {
-		if s.insertChunk(entry); isCollected[entry.key] {
+		s.insertChunk(entry)
+		entriesByKey[entry.key] = entry
+	}
+	for key := range strings.FieldsSeq(string(list)) {
+		if entry := entriesByKey[key]; entry != nil {
 			s.markCollected(entry)
 		}
 	}
@@ -41,6 +42,8 @@ func (s *OriginSpool) loadChunks(ctx context.Context) {
 // markCollected lets a write evict the entry. It requires the mutex.
 func (s *OriginSpool) markCollected(entry *spoolEntry) {
 	if !entry.isCollected.Swap(true) {
+		s.collectionCount++
+		entry.collectionIndex = s.collectionCount
 		s.collected[entry.id.ChannelID], s.isCollectedListStale = append(s.collected[entry.id.ChannelID], entry), true
 	}
 }
@@ -53,19 +56,28 @@ func (s *OriginSpool) maintainCollectedList(ctx context.Context) {
 }
 
 func (s *OriginSpool) storeCollectedList(ctx context.Context) {
-	var list []byte
+	type listedKey struct {
+		key             string
+		collectionIndex uint64
+	}
+	var keys []listedKey
 	s.mutex.Lock()
 	if s.isCollectedListStale {
 		for _, entries := range s.collected {
 			for _, entry := range entries {
-				list = append(append(list, entry.key...), '\n')
+				keys = append(keys, listedKey{entry.key, entry.collectionIndex})
 			}
 		}
 	}
 	s.isCollectedListStale = false
 	s.mutex.Unlock()
-	if len(list) == 0 {
+	if len(keys) == 0 {
 		return
+	}
+	slices.SortFunc(keys, func(a, b listedKey) int { return cmp.Compare(a.collectionIndex, b.collectionIndex) })
+	var list []byte
+	for _, listed := range keys {
+		list = append(append(list, listed.key...), '\n')
 	}
 	if err := s.Files.Put(objectstore.WithReserve(context.WithoutCancel(ctx)), collectedListKey, list); err != nil {
 		s.warn("the list of collected chunks will be written later", "error", err)
@@ -130,17 +142,35 @@ func (s *OriginSpool) releaseChunks(ctx context.Context, retained map[string]*sp
 	}
 }
 
-// evictChunk deletes a collected chunk with media, and returns false if there is none. Those of a connected archiver go first.
-func (s *OriginSpool) evictChunk(ctx context.Context) (isEvicted bool) {
-	s.mutex.Lock()
-	var evicted *spoolEntry
+// selectEvictedChunk returns a chunk with media that a connected archiver has, or else the one that was collected last, or nil. An
+// archiver that has lost its disk collects again, so an earlier collection is weaker evidence of a second copy. It requires the mutex.
+func (s *OriginSpool) selectEvictedChunk() (evicted *spoolEntry) {
 	hasRetained := s.retainedSize.Load() > 0
 	for _, entries := range s.collected {
-		if index := slices.IndexFunc(entries, func(entry *spoolEntry) bool { return entry.hasMedia && entry.isRetained == hasRetained }); index >= 0 {
-			evicted = entries[index]
-			s.forgetChunk(evicted)
-			break
+		if hasRetained {
+			if index := slices.IndexFunc(entries, func(entry *spoolEntry) bool { return entry.hasMedia && entry.isRetained }); index >= 0 {
+				return entries[index]
+			}
+			continue
 		}
+		for _, entry := range slices.Backward(entries) {
+			if entry.hasMedia {
+				if evicted == nil || entry.collectionIndex > evicted.collectionIndex {
+					evicted = entry
+				}
+				break
+			}
+		}
+	}
+	return evicted
+}
+
+// evictChunk deletes a collected chunk with media, and returns false if there is none.
+func (s *OriginSpool) evictChunk(ctx context.Context) (isEvicted bool) {
+	s.mutex.Lock()
+	evicted := s.selectEvictedChunk()
+	if evicted != nil {
+		s.forgetChunk(evicted)
 	}
 	s.mutex.Unlock()
 	if evicted != nil {

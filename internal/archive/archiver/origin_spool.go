@@ -78,7 +78,9 @@ type OriginSpool struct {
 	mutex  sync.Mutex
 	queues map[uint64]*chunkQueue
 	// collected has, by channel ID, the entries that an archiver has spooled and not uploaded. Those without isRetained are in queues too.
-	collected map[uint64][]*spoolEntry
+	// They are sorted by collectionIndex, of which collectionCount is the highest.
+	collected       map[uint64][]*spoolEntry
+	collectionCount uint64
 	// isCollectedListStale reports that the file of collectedListKey may lack an entry of collected.
 	isCollectedListStale bool
 	// channels has an element for each channel ID of a name, and one for its stored tail. Only the last can have a writer.
@@ -221,7 +223,7 @@ func (s *OriginSpool) markAllUncopied() {
 	}
 	for _, entries := range s.collected {
 		for _, entry := range entries {
-			if entry.isRetained {
+			if entry.isRetainedAtExit = entry.isRetained; entry.isRetained {
 				s.uncopied = append(s.uncopied, entry)
 			}
 		}
@@ -229,7 +231,7 @@ func (s *OriginSpool) markAllUncopied() {
 	s.copyFailureCount.Store(0)
 }
 
-// Close spools the records of the writers that outlasted Drain, copies them, and logs an error if this disk has the only copy of a
+// Close spools the records of the writers that outlasted Drain, copies them, and logs an error if this disk may have the only copy of a
 // chunk. Call it after Run has returned and the last writer has stopped, when nothing else can add a chunk.
 func (s *OriginSpool) Close(ctx context.Context) {
 	s.storeCollectedList(ctx)
@@ -245,7 +247,7 @@ func (s *OriginSpool) Close(ctx context.Context) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if slices.ContainsFunc(s.uncopied, func(entry *spoolEntry) bool { return !entry.isCollected.Load() }) {
+	if slices.ContainsFunc(s.uncopied, func(entry *spoolEntry) bool { return !entry.isRetainedAtExit }) {
 		s.spool.reportRemainder()
 	}
 }

@@ -52,7 +52,7 @@ func (s *spool) getSize() int64 { return s.mediaSize.Load() + s.headerSize.Load(
 
 // reportRemainder is for a node's exit.
 func (s *spool) reportRemainder() {
-	s.logger.Error("the spool has media that no other node has taken: keep this node's data directory, and start the node again", "spool_bytes", s.getSize())
+	s.logger.Error("the spool has media that may have no other copy: keep this node's data directory, and start the node again", "spool_bytes", s.getSize())
 }
 
 // getLimit follows the disk's free space.
@@ -100,6 +100,10 @@ type spoolEntry struct {
 	isRedundant bool
 	// isRetained reports that a connected archiver has collected the chunk from this origin. OriginSpool.mutex guards it.
 	isRetained bool
+	// isRetainedAtExit is isRetained from before the exit closed the connections. An archiver that left earlier may have lost its disk.
+	isRetainedAtExit bool
+	// collectionIndex orders the entries of OriginSpool.collected. OriginSpool.mutex guards it.
+	collectionIndex uint64
 }
 
 func newSpoolEntry(key string, headerSize, size int, described *chunk) *spoolEntry {
