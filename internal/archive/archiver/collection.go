@@ -229,7 +229,7 @@ func (a *Archiver) collectChunk(ctx context.Context, conn *wire.Conn, channelID 
 
 // spoolCollectedChunk writes no second file for a chunk that is queued. Two origins offer each chunk, and again after each restart.
 func (a *Archiver) spoolCollectedChunk(ctx context.Context, collected *chunk) (*spoolEntry, error) {
-	if entry := a.findEqualChunk(newSpoolEntry("", 0, 0, collected)); entry != nil {
+	if entry := a.findEqualChunk(describeChunk(collected)); entry != nil {
 		entry.isCollected.Store(true)
 		return entry, nil
 	}

@@ -200,7 +200,7 @@ func (s *OriginSpool) storeCopy(ctx context.Context, file []byte, isCollected bo
 	if err != nil || s.IsDraining() {
 		return ""
 	}
-	if key = s.mergeEqualChunk(newSpoolEntry("", 0, 0, copied), isCollected); key != "" || s.spool.mediaSize.Load()-s.retainedSize.Load() > s.spool.getLimit()/2 {
+	if key = s.mergeEqualChunk(describeChunk(copied), isCollected); key != "" || s.spool.mediaSize.Load()-s.retainedSize.Load() > s.spool.getLimit()/2 {
 		return key
 	}
 	defer s.acquireWriteSlot(len(file))()
@@ -216,7 +216,7 @@ func (s *OriginSpool) storeCopy(ctx context.Context, file []byte, isCollected bo
 	return entry.key
 }
 
-// mergeEqualChunk returns the key of a chunk with the same segments, or "". With isCollected, it marks that chunk as collected.
+// mergeEqualChunk returns the key of a chunk with equal content, or "". With isCollected, it marks that chunk as collected.
 func (s *OriginSpool) mergeEqualChunk(expected *spoolEntry, isCollected bool) (key string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -225,7 +225,7 @@ func (s *OriginSpool) mergeEqualChunk(expected *spoolEntry, isCollected bool) (k
 		entries = slices.Concat(entries, queue.entries)
 	}
 	for _, entry := range entries {
-		if slices.Equal(entry.segments, expected.segments) {
+		if entry.hasEqualContent(expected) {
 			if isCollected {
 				s.markCollected(entry)
 			}

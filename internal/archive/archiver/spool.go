@@ -88,9 +88,11 @@ type spoolEntry struct {
 	key       string
 	size      int
 	hasMedia  bool
-	id        archive.RecordingID
-	segments  []archive.Descriptor
-	createdAt time.Time
+	// payloadSize is the part of size that is media.
+	payloadSize int
+	id          archive.RecordingID
+	segments    []archive.Descriptor
+	createdAt   time.Time
 	// isCollected reports, at an archiver, that the chunk is from an origin's spool, so that the other archiver lacks it. At an origin,
 	// it reports that the entry is in OriginSpool.collected.
 	isCollected atomic.Bool
@@ -107,11 +109,21 @@ type spoolEntry struct {
 }
 
 func newSpoolEntry(key string, headerSize, size int, described *chunk) *spoolEntry {
-	entry := &spoolEntry{key: key, size: size, hasMedia: size > headerSize, id: described.getID(), createdAt: time.Now()}
+	entry := &spoolEntry{key: key, size: size, hasMedia: size > headerSize, payloadSize: size - headerSize, id: described.getID(), createdAt: time.Now()}
 	for _, segment := range described.Segments {
 		entry.segments = append(entry.segments, segment.Describe())
 	}
 	return entry
+}
+
+// describeChunk returns the entry of a chunk that has no file.
+func describeChunk(described *chunk) *spoolEntry {
+	return newSpoolEntry("", 0, described.measurePayloads(), described)
+}
+
+// hasEqualContent also compares the payloads' size, because each node of the fifth release selects the rungs by its own settings.
+func (e *spoolEntry) hasEqualContent(other *spoolEntry) bool {
+	return e.payloadSize == other.payloadSize && slices.Equal(e.segments, other.segments)
 }
 
 // writeChunk returns once the chunk is synced.
@@ -140,9 +152,11 @@ func (s *spool) writeChunkOrHeaders(ctx context.Context, written *chunk) (*spool
 	return entry, err
 }
 
-// insertEntry keeps queue sorted by sequence number.
+// insertEntry keeps queue sorted by sequence number, and then by decreasing payloadSize: a recording keeps the first copy of a segment.
 func insertEntry(queue []*spoolEntry, entry *spoolEntry) []*spoolEntry {
-	index, _ := slices.BinarySearchFunc(queue, entry, func(a, b *spoolEntry) int { return cmp.Compare(a.segments[0].Sequence, b.segments[0].Sequence) })
+	index, _ := slices.BinarySearchFunc(queue, entry, func(a, b *spoolEntry) int {
+		return cmp.Or(cmp.Compare(a.segments[0].Sequence, b.segments[0].Sequence), cmp.Compare(b.payloadSize, a.payloadSize))
+	})
 	return slices.Insert(queue, index, entry)
 }
 

@@ -53,7 +53,7 @@ type uploader struct {
 
 // uploadFromMemory reports whether the archive has taken the chunk within memoryTimeout, which saves its write to the spool and its read.
 func (a *Archiver) uploadFromMemory(ctx context.Context, offered *chunk) (isUploaded bool) {
-	entry := newSpoolEntry("", 0, offered.measurePayloads(), offered)
+	entry := describeChunk(offered)
 	entry.unspooled, entry.uploaded = offered, make(chan struct{})
 	u, queueLength := a.enqueueChunk(entry)
 	defer u.dequeueChunk(entry)
@@ -93,13 +93,13 @@ func (a *Archiver) isSpooled(id archive.RecordingID, expected archive.Descriptor
 	})
 }
 
-// findEqualChunk returns a queued entry whose file has the same segments as expected, or nil.
+// findEqualChunk returns a queued entry whose file has the content of expected, or nil.
 func (a *Archiver) findEqualChunk(expected *spoolEntry) *spoolEntry {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if u := a.uploaders[expected.id]; u != nil {
 		for _, entry := range u.queue {
-			if entry.unspooled == nil && slices.Equal(entry.segments, expected.segments) {
+			if entry.unspooled == nil && entry.hasEqualContent(expected) {
 				return entry
 			}
 		}
