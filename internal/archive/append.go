@@ -221,6 +221,7 @@ func (r *Recording) replaceSegment(ctx context.Context, segment Segment) (replac
 		r.MissingSegmentCount++
 	}
 	segment.Number, segment.FollowsOmission, segment.IsReplaceable = replaced.Number, replaced.FollowsOmission, true
+	segment.shorterCopies = replaced.listCopies()
 	return replaced, r.modifySegments(ctx, segment.Number, segment.Number+1, func(stored *Segment) { *stored = segment })
 }
 

@@ -147,6 +147,7 @@ func (s *Segment) visitFields(f *codec.Fields, formats []*Format) {
 	f.Bool(13, &s.FollowsOmission)
 	codec.List(f, 14, &s.Captions, (*media.Caption).VisitFields)
 	f.Bool(20, &s.IsReplaceable)
+	codec.List(f, 21, &s.shorterCopies, (*shorterCopy).visitFields)
 	switch {
 	case !f.IsDecoding():
 	case formatIndex >= len(formats):

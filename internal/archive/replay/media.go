@@ -43,7 +43,7 @@ func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, r
 	if request.kind == kindCurrentSegment || request.kind == kindCurrentCaptions {
 		return redirectToSegment(recording, segment, request)
 	}
-	if request.segmentName != getSegmentName(segment) && request.kind != kindInit {
+	if segment = findNamedSegment(recording, segment, request); segment == nil {
 		return nil, errNotRecorded
 	}
 	if request.kind == kindCaptions {
@@ -59,6 +59,23 @@ func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, r
 		s.usage.addSegment(recording.ID.ChannelID, segment, response.BodySize(), whole.BodySize(), time.Now())
 	}
 	return response, nil
+}
+
+// findNamedSegment returns the state of a stored segment that a request names, or nil. A player can hold a playlist from before a repair.
+func findNamedSegment(recording *archive.Recording, stored *archive.Segment, request *request) *archive.Segment {
+	if request.duration == stored.Duration || request.kind == kindInit {
+		return stored
+	} else if shorter := stored.FindShorterCopy(request.duration); shorter != nil {
+		return shorter
+	}
+	// The duration of a gap was an estimate, which the index does not keep.
+	isGap := request.kind == kindGap || request.kind == kindInBandGap || request.kind == kindCaptions
+	if !isGap || !mayChangeName(stored) || request.duration < 0 || request.duration > int64(recording.TargetDuration+1)*media.Timescale {
+		return nil
+	}
+	gap := new(*stored)
+	gap.Duration, gap.IsMissing, gap.Extents, gap.Captions = request.duration, true, nil, nil
+	return gap
 }
 
 // mayChangeName reports whether a playlist that grows has listed, or may yet list, other media under the segment's number.

@@ -113,6 +113,38 @@ func TestFilledGapAndLengthenedSegmentKeepTheirURIs(t *testing.T) {
 	}
 }
 
+func TestListedURIKeepsItsBytesAfterARepair(t *testing.T) {
+	log := newTestLog(t)
+	log.startCaption("Linen", time.Second)
+	log.appendSegments(4, true)
+	log.records[6].EndsSegment = true
+	log.records = log.records[:7]
+	log.next.Index, log.next.Position = 7, log.records[6].NextPosition()
+	log.startTimeline()
+	log.appendSegments(2, true)
+	log.appendEnd()
+	all := archivetest.SplitIntoSegments(log.records)
+	shortened := slices.Clone(all[:2])
+	shortened[1].Records = shortened[1].Records[:1]
+	before, after := startFixtureWithBatches(t, shortened, all[4:]), startFixtureWithBatches(t, shortened, all[4:], all[1:4])
+	for _, playlistName := range []string{"72p.m3u8", "72p.m3u8?in_band=1", "144p.m3u8", "captions.m3u8"} {
+		listNames := func(f *fixture) []string {
+			return regexp.MustCompile(`(?m)^\w+/.+`).FindAllString(f.fetchBody(playlistName), -1)
+		}
+		require.NotSubset(t, listNames(after), listNames(before))
+		for _, name := range listNames(before) {
+			if body := after.fetchBody(name); strings.Contains(name, "gap-") {
+				require.Equal(t, strings.Count(before.fetchBody(name), "moof"), strings.Count(body, "moof"), name)
+			} else if strings.HasSuffix(name, ".m4s") || name == "captions/1-45000.vtt" {
+				require.Equal(t, before.fetchBody(name), body, name)
+			}
+		}
+	}
+	for _, name := range []string{"72p/1-44999.m4s", "72p/0-45000.m4s", "72p/gap-0-45000.m4s", "72p/gap-2--1.m4s", "72p/gap-2-180001.m4s"} {
+		require.Equal(t, http.StatusNotFound, after.fetchRange(name, "").status, name)
+	}
+}
+
 func TestKnownIssueGrowingReplayRenamesSegmentsOutsideBrowsers(t *testing.T) {
 	log := newTestLog(t)
 	log.appendSegments(4, true)
@@ -124,9 +156,8 @@ func TestKnownIssueGrowingReplayRenamesSegmentsOutsideBrowsers(t *testing.T) {
 		oldNames, newNames := listMediaNames(before.fetchBody(playlistName)), listMediaNames(after.fetchBody(playlistName))
 		require.Len(t, newNames, len(oldNames))
 		require.NotEqual(t, oldNames, newNames, "if %s keeps its URIs, make this test assert that", playlistName)
-		require.Equal(t, http.StatusNotFound, after.fetchRange(oldNames[2], "").status, oldNames[2])
 	}
-	t.Skip("expected failure of MEDIA-604: a filled gap and a lengthened segment get other URIs, and the shorter segment's gets 404")
+	t.Skip("expected failure of MEDIA-604: a filled gap and a lengthened segment get other URIs")
 }
 
 // listDependentNames returns the URIs of the playlist's segments that start without a keyframe.
