@@ -45,4 +45,9 @@ func TestHLSJSFollowsAReplayWhoseGapIsFilled(t *testing.T) {
 	_, playlist := harness.FetchURL(t, playlistURL)
 	require.NotContains(t, playlist, "#EXT-X-GAP")
 	require.Len(t, decodeIndexes(t, "-i "+strings.TrimSpace(playlistURL), nil), 20*frameRate)
+
+	inBandURL := strings.Replace(strings.TrimSpace(playlistURL), "play_gaps=1", "in_band=1&keep_numbers=1", 1)
+	_, playlist = harness.FetchURL(t, inBandURL)
+	require.Contains(t, playlist, "in-band-current-12.m4s")
+	require.Len(t, decodeIndexes(t, "-i "+inBandURL, nil), 20*frameRate)
 }

@@ -40,7 +40,7 @@ func (s *Service) loadMedia(ctx context.Context, recording *archive.Recording, r
 	if err != nil {
 		return nil, err
 	}
-	if request.kind == kindCurrentSegment || request.kind == kindCurrentCaptions {
+	if request.kind.isCurrent() {
 		return redirectToSegment(recording, segment, request)
 	}
 	if segment = findNamedSegment(recording, segment, request); segment == nil {
@@ -87,18 +87,29 @@ func mayChangeName(segment *archive.Segment) bool {
 // a URI, and caches never revalidate the bytes under one.
 func redirectToSegment(recording *archive.Recording, segment *archive.Segment, request *request) (*httpserver.Response, error) {
 	kind, rungName := kindCaptions, hls.CaptionsName
-	if request.kind == kindCurrentSegment {
+	if request.kind != kindCurrentCaptions {
 		rung, err := findRung(recording, request.rung)
 		if err != nil {
 			return nil, err
 		}
 		selected := selectSource(segment, rung)
-		if kind, rungName = kindSegment, selected.rung; selected.extent.Size == 0 {
-			kind = kindGap
-		}
+		kind, rungName = selectMediaKind(selected, request.kind == kindCurrentInBand), selected.rung
 	}
 	location := httpserver.Field{Name: "Location", Value: string(appendMediaName([]byte("../"), kind, rungName, request.silence, getSegmentName(segment)))}
 	return httpserver.NewResponse(http.StatusFound, []httpserver.Field{location, frontend.NoStoreField, frontend.AllowOriginField}), nil
+}
+
+// selectMediaKind returns the kind of the name that has the bytes of selected.
+func selectMediaKind(selected source, isInBand bool) resourceKind {
+	switch isGap := selected.extent.Size == 0; {
+	case isGap && isInBand:
+		return kindInBandGap
+	case isGap:
+		return kindGap
+	case isInBand:
+		return kindInBandSegment
+	}
+	return kindSegment
 }
 
 func (s *Service) loadSource(

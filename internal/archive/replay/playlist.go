@@ -118,7 +118,7 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 				return nil, nil, err
 			}
 		}
-		writer.keepsNames = request.playsGaps && !request.isInBand
+		writer.keepsNames = !isRenumbered
 		writer.isGapPlayed = func(segment *archive.Segment, initSection []byte) bool {
 			if segment.Number < firstPlayedNumber || segment.IsMissing || segment.IsSpare() {
 				return false
@@ -211,35 +211,34 @@ func (w *playlistWriter) appendSegment(segment *archive.Segment) {
 	if !isCaptions {
 		selected = selectSource(segment, w.rung)
 	}
+	name, isCurrentName := getSegmentName(segment), w.keepsNames && mayChangeName(segment)
+	if isCurrentName {
+		name.duration = media.Timescale
+	}
 	if !isCaptions && (w.previous == nil || !bytes.Equal(selected.initSection, w.initSection)) {
 		if config := readAudioConfig(selected.initSection); config != "" {
 			w.audio, w.silence = config, ""
 		} else {
 			w.silence = w.audio.selectSilence()
 		}
-		w.text = append(appendMediaName(append(w.text, `#EXT-X-MAP:URI="`...), kindInit, selected.rung, w.silence, getSegmentName(segment)), "\"\n"...)
+		w.text = append(appendMediaName(append(w.text, `#EXT-X-MAP:URI="`...), kindInit, selected.rung, w.silence, name), "\"\n"...)
 		w.initSection = selected.initSection
 	}
 	if isDiscontinuous || segment.Date.Sub(w.impliedDate).Abs() > maxDateError {
 		w.impliedDate = segment.Date.Truncate(time.Millisecond)
 		w.text = hls.AppendDateTag(w.text, w.impliedDate)
 	}
-	kind, inBandKind := kindSegment, kindInBandSegment
+	kind, currentKind, ticks := selectMediaKind(selected, w.isInBand), kindCurrentSegment, max(segment.Duration, minListedTicks)
 	if isCaptions {
-		kind = kindCaptions
-	} else if selected.extent.Size == 0 {
-		if kind, inBandKind = kindGap, kindInBandGap; !w.isGapPlayed(segment, selected.initSection) {
-			w.text = append(w.text, "#EXT-X-GAP\n"...)
-		}
+		kind, currentKind = kindCaptions, kindCurrentCaptions
+	} else if selected.extent.Size == 0 && !w.isGapPlayed(segment, selected.initSection) {
+		w.text = append(w.text, "#EXT-X-GAP\n"...)
 	}
-	name, ticks := getSegmentName(segment), max(segment.Duration, minListedTicks)
-	switch {
-	case w.isInBand:
-		kind = inBandKind
-	case w.keepsNames && mayChangeName(segment):
-		if kind, selected.rung, name.duration = kindCurrentSegment, w.rung.Name, media.Timescale; isCaptions {
-			kind = kindCurrentCaptions
-		}
+	if w.isInBand {
+		currentKind = kindCurrentInBand
+	}
+	if isCurrentName {
+		kind, selected.rung = currentKind, w.rung.Name
 	}
 	w.text = append(appendMediaName(hls.AppendDurationTag(w.text, ticks), kind, selected.rung, w.silence, name), '\n')
 	w.previous, w.impliedDate = segment, w.impliedDate.Add(media.TicksToDuration(ticks))

@@ -39,6 +39,7 @@ const (
 	kindCaptions                            // captions/{segment}.vtt
 	kindCurrentSegment                      // {rung}/current-{number}.m4s
 	kindCurrentCaptions                     // captions/current-{number}.vtt
+	kindCurrentInBand                       // {rung}/in-band-current-{number}.m4s
 )
 
 var fixedNames = map[string]resourceKind{
@@ -49,8 +50,11 @@ var fixedNames = map[string]resourceKind{
 var mediaNames = [...]struct{ prefix, suffix string }{
 	kindSegment: {"", ".m4s"}, kindInit: {"init-", ".mp4"}, kindGap: {"gap-", ".m4s"},
 	kindInBandSegment: {"in-band-", ".m4s"}, kindInBandGap: {"in-band-gap-", ".m4s"}, kindCaptions: {"", hls.CaptionsSuffix},
-	kindCurrentSegment: {"current-", ".m4s"}, kindCurrentCaptions: {"current-", hls.CaptionsSuffix},
+	kindCurrentSegment: {"current-", ".m4s"}, kindCurrentCaptions: {"current-", hls.CaptionsSuffix}, kindCurrentInBand: {"in-band-current-", ".m4s"},
 }
+
+// isCurrent reports whether the kind's name has no duration, and redirects to the present name of its number.
+func (k resourceKind) isCurrent() bool { return k >= kindCurrentSegment }
 
 var errUnknownPath = newRefusal(http.StatusNotFound, "unknown path: expected /replay/{channel}/{broadcast_id}/ and index.m3u8, clip.mp4 or thumbnail.jpg")
 
@@ -159,8 +163,7 @@ func (r *request) parseName() (isValid bool) {
 			r.duration, _ = strconv.ParseInt(durationText, 10, 64)
 		}
 		if string(appendMediaName(nil, r.kind, rung, r.silence, r.segmentName)) == r.name {
-			isCurrent := r.kind == kindCurrentSegment || r.kind == kindCurrentCaptions
-			return rung != "" && (r.kind == kindCaptions || r.kind == kindCurrentCaptions) == (rung == hls.CaptionsName) && (!isCurrent || !hasDuration)
+			return rung != "" && (r.kind == kindCaptions || r.kind == kindCurrentCaptions) == (rung == hls.CaptionsName) && (!r.kind.isCurrent() || !hasDuration)
 		}
 	}
 	return false

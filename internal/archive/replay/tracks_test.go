@@ -145,19 +145,22 @@ func TestListedURIKeepsItsBytesAfterARepair(t *testing.T) {
 	}
 }
 
-func TestKnownIssueGrowingReplayRenamesSegmentsOutsideBrowsers(t *testing.T) {
+func TestGrowingReplayKeepsItsURIsOutsideBrowsers(t *testing.T) {
 	log := newTestLog(t)
 	log.appendSegments(4, true)
 	all := archivetest.SplitIntoSegments(log.records)
-	shortened := slices.Clone(all[:2])
-	shortened[1].Records = shortened[1].Records[:1]
-	before, after := startFixtureWithBatches(t, shortened, all[3:]), startFixtureWithBatches(t, shortened, all[3:], all[1:3])
-	for _, playlistName := range []string{"72p.m3u8?keep_numbers=1", "72p.m3u8?in_band=1&keep_numbers=1"} {
-		oldNames, newNames := listMediaNames(before.fetchBody(playlistName)), listMediaNames(after.fetchBody(playlistName))
-		require.Len(t, newNames, len(oldNames))
-		require.NotEqual(t, oldNames, newNames, "if %s keeps its URIs, make this test assert that", playlistName)
+	shortened := slices.Clone(all[:1])
+	shortened[0].Records = shortened[0].Records[:1]
+	before, after := startFixtureWithBatches(t, shortened, all[2:]), startFixtureWithBatches(t, shortened, all[2:], all[:2])
+	for playlistName, prefix := range map[string]string{"72p.m3u8": "72p/", "72p.m3u8?keep_numbers=1": "72p/", "72p.m3u8?in_band=1&keep_numbers=1": "72p/in-band-"} {
+		names := listMediaNames(before.fetchBody(playlistName))
+		require.Equal(t, names, listMediaNames(after.fetchBody(playlistName)))
+		require.Equal(t, before.fetchBody(prefix+"0-45000.m4s"), before.fetchBody(names[1]))
+		require.Equal(t, after.fetchBody(prefix+"0.m4s"), after.fetchBody(names[1]))
+		require.Equal(t, after.fetchBody(prefix+"1.m4s"), after.fetchBody(names[2]))
+		require.Equal(t, before.fetchBody(prefix+"gap-1.m4s"), before.fetchBody(names[2]))
 	}
-	t.Skip("expected failure of MEDIA-604: a filled gap and a lengthened segment get other URIs")
+	require.Equal(t, http.StatusNotFound, after.fetchRange("72p/in-band-current-0-45000.m4s", "").status)
 }
 
 // listDependentNames returns the URIs of the playlist's segments that start without a keyframe.
