@@ -226,12 +226,37 @@ func TestTokenWithoutAChannelIDPlaysNoLaterChannel(t *testing.T) {
 
 func TestIdleEdgeServesTheFinalPlaylistOfADeletedChannel(t *testing.T) {
 	t.Parallel()
-	cluster := startClusterWithKeys(t, func(string) bool { return false })
+	checkFinalPlaylists(t, false, func(cluster *launcher.Cluster) { harness.RunChannelCommand(t, cluster, "delete", "shop") })
+}
+
+func TestIdleEdgeServesTheFinalPlaylistOfAnEndedAndDeletedChannel(t *testing.T) {
+	t.Parallel()
+	checkFinalPlaylists(t, true, func(cluster *launcher.Cluster) {
+		harness.RunChannelCommand(t, cluster, "end", "shop")
+		harness.RunChannelCommand(t, cluster, "delete", "shop")
+	})
+}
+
+func TestEdgeThatStartsAfterADeletionServesTheFinalPlaylist(t *testing.T) {
+	t.Parallel()
+	checkFinalPlaylists(t, true, func(cluster *launcher.Cluster) {
+		cluster.FindNode("edge-2").Kill()
+		harness.RunChannelCommand(t, cluster, "delete", "shop")
+		harness.StartAndWaitUntilHealthy(t, cluster.FindNode("edge-2"))
+	})
+}
+
+// checkFinalPlaylists compares the answers of an edge that had a viewer with those of edge-2, which had none, after deleteChannel.
+func checkFinalPlaylists(t *testing.T, hasKeys bool, deleteChannel func(*launcher.Cluster)) {
+	cluster := startClusterWithKeys(t, func(string) bool { return hasKeys })
 	harness.StartHost(t, cluster, "shop")
+	if hasKeys {
+		harness.RunChannelCommand(t, cluster, "set", "shop", "--public")
+	}
 	const basePath = "/live/shop/"
 	watchedURL, idleURL := cluster.FindNode("edge-1").URL+basePath, cluster.FindNode("edge-2").URL+basePath
 	harness.WaitForAnswer(t, watchedURL+"240p.m3u8", http.StatusOK, "")
-	harness.RunChannelCommand(t, cluster, "delete", "shop")
+	deleteChannel(cluster)
 	waitForFinalPlaylist := func(baseURL string) (body string) {
 		harness.WaitUntil(t, baseURL+" has the final playlist", func() bool {
 			_, body = harness.FetchURL(t, baseURL+"240p.m3u8")
@@ -244,19 +269,6 @@ func TestIdleEdgeServesTheFinalPlaylistOfADeletedChannel(t *testing.T) {
 	_, initName, _ := strings.Cut(expected, `#EXT-X-MAP:URI="`)
 	initName, _, _ = strings.Cut(initName, `"`)
 	assertStatus(t, idleURL+initName, http.StatusOK)
-}
-
-func TestKnownIssueIdleEdgeLacksTheFinalPlaylistOfAnEndedAndDeletedChannel(t *testing.T) {
-	t.Parallel()
-	cluster := startClusterWithKeys(t, func(string) bool { return false })
-	harness.StartHost(t, cluster, "shop")
-	const path = "/live/shop/240p.m3u8"
-	harness.WaitForAnswer(t, cluster.FindNode("edge-1").URL+path, http.StatusOK, "")
-	harness.RunChannelCommand(t, cluster, "end", "shop")
-	harness.RunChannelCommand(t, cluster, "delete", "shop")
-	time.Sleep(4 * time.Second)
-	statusCode, _ := harness.FetchURL(t, cluster.FindNode("edge-2").URL+path)
-	harness.ExpectKnownIssue(t, "STATE-607", harness.DescribeViolation(statusCode == http.StatusNotFound, "an edge without a viewer answers 404, not an ended playlist"))
 }
 
 func TestRecoveryKeepsALaterTakedown(t *testing.T) {

@@ -112,7 +112,7 @@ func TestCatalogFollowsChannelsAndIsRepaired(t *testing.T) {
 		_, err := f.client.UpdateSettings(ctx, "open", admin.SettingsPatch{IsPublic: new(true)})
 		require.NoError(t, err)
 		require.NoError(t, f.client.DeleteChannel(ctx, "deleted"))
-		assertCatalog(map[string]bool{"open": true, "private": false})
+		assertCatalog(map[string]bool{".deleted/deleted": false, "open": true, "private": false})
 
 		// A release without a catalog writes only the table of channels.
 		_, _, err = f.Channels.CompareAndSwap(ctx, "old", 0, metadata.Channel{ID: 1})
@@ -122,6 +122,6 @@ func TestCatalogFollowsChannelsAndIsRepaired(t *testing.T) {
 		_, err = f.Channels.CompareAndDelete(ctx, "private", private.Revision)
 		require.NoError(t, err)
 		f.Channels.RepairCatalog(ctx)
-		assertCatalog(map[string]bool{"open": true, "old": false, ".complete": false})
+		assertCatalog(map[string]bool{"open": true, "old": false, ".complete": false, ".deleted/deleted": false})
 	})
 }

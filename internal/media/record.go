@@ -94,7 +94,7 @@ type Header struct {
 	// InitID names the init sections of this segment; equal IDs mean equal bytes. It changes only at part 0.
 	InitID uint64
 	// InitSections holds one fMP4 init section per rung. Part 0 of every segment carries them, a gap segment too,
-	// so that each listed EXT-X-MAP is retrievable from the window.
+	// so that each listed EXT-X-MAP is retrievable from the window. An end carries those of the last segment, unless its InitID differs.
 	InitSections [][]byte
 	// Cues holds every revision that runs or has ended within Retention, as of this record.
 	Cues []Cue

@@ -67,6 +67,7 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addCache(states)
 	node.addTask(channels.RepairCatalog)
 	node.addTask(channels.ReclaimTombstones)
+	node.addTask(channels.ReclaimDeletedEntries)
 	if tokenKeys != nil {
 		node.addTokenEnforcement(channels)
 	}

@@ -70,10 +70,8 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 	if err != nil {
 		return err
 	}
-	catalog.Subscribe(func(change metadata.Change[metadata.CatalogEntry]) {
-		if !change.Current.Exists() {
-			server.ObserveDeletion(node.ctx, change.Current.Key, convertCatalogEntry(change.Previous, time.Time{}), catalog.GetChangeRevision())
-		}
+	catalog.SubscribeToDeletions(func(last metadata.Entry[metadata.CatalogEntry], revision int64) {
+		server.ObserveDeletion(node.ctx, last.Key, convertCatalogEntry(last, time.Time{}), revision)
 	})
 	node.httpServer = server
 	node.statusSources = append(node.statusSources, server, &r.playbackKeys)

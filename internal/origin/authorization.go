@@ -76,7 +76,6 @@ func (b *broadcast) checkAuthorization() {
 		return
 	}
 	if cause.Reason == native.ReasonUnknownChannel && b.retention != deletedRetention {
-		b.packager.EndsWithInitSections = true
 		if b.retention = deletedRetention; b.isEndCommitted {
 			b.releaseWriter()
 		}

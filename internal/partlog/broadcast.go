@@ -199,7 +199,7 @@ func (b Broadcast) applyChange(change broadcastChange) (Broadcast, []media.Event
 				b.EndTime, b.EndClockName = endTime, change.writerName
 			}
 			end := *change.header
-			end.Events = nil // The end of a deleted channel keeps its InitSections.
+			end.Events = nil // It keeps its InitSections, which edges need if the channel is deleted.
 			b.EndHeader, b.EndSequence = end.MarshalHeader(), end.Sequence
 			if leaveLive(endTime); b.IsLive() {
 				b.Phase = PhaseEnded

@@ -19,8 +19,26 @@ The first request for a playlist follows the key from that revision until it has
 
 **Tests.** `TestIdleEdgeServesTheFinalPlaylistOfADeletedChannel` and `TestIdleEdgeReadsTheEndOfADeletedChannelOnRequest`.
 
-## What remains
+## An end before the deletion, and an edge that starts after it
 
-An end that precedes the deletion has no init sections, nor has one that a writer of the fifth release appends. Idle edges then answer 404 as before. Giving every end its init sections would
-fix the first, but add them to each write of an ended state, and to every router's and origin's watch. `TestKnownIssueIdleEdgeLacksTheFinalPlaylistOfAnEndedAndDeletedChannel` shows it.
-An edge that starts after the deletion knows neither its revision nor the access rule, and answers as for any unknown name.
+That fix left both, and a check of clients' records kept failing on them.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Only an end that a deletion caused had init sections. | Every end has them. | `TestIdleEdgeServesTheFinalPlaylistOfAnEndedAndDeletedChannel` |
+| An edge that loaded the catalog after the deletion knew neither its revision nor the access rule. | The deletion also writes the last entry to `catalog/.deleted/`, and control nodes remove it after 17 to 34 s. | `TestEdgeThatStartsAfterADeletionServesTheFinalPlaylist`, `TestCatalogReportsEachDeletionOnceAlsoAfterALateLoad` |
+| A failed read of the end made the name unknown. | The edge repeats the read, and answers 503 meanwhile. Without an end, a channel that was public gets 404, not 403. | `TestIdleEdgeRepeatsAFailedReadOfTheEnd` |
+
+**Measured.** Five deletions of a public channel, two of them after an end, each while an edge was killed, paused or cut off. Of the blocking requests, 176 of 529 got 403 before, and none of 381 after, in one run each.
+
+| Rejected, on paper | Why |
+|---|---|
+| The writer adds the init sections to an ended state at the deletion | It needs another transition of the log, and a writer that is running then. |
+| A starting edge watches the catalog's history | etcd would scan its whole history for each edge, and events have no time. |
+| A starting edge reads `released-names/` | It has 31 days of names. |
+
+**Cost.** Each end writes its init sections to `logs/` and `broadcasts/`, whose watchers receive them. Each deletion is two more events for every router and edge.
+An edge that starts after the deletion serves the final playlist for its own 17 s, so until up to 51 s after it.
+
+**What remains.** A writer of the fifth release appends an end without init sections, and its control nodes write no last entry. An end also lacks them if a host with another format has connected, and has no part yet.
+An idle edge answers 404 then, and one that has missed a deletion by such a control node answers as for any unknown name.

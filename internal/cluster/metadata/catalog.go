@@ -27,7 +27,7 @@ type CatalogEntry struct {
 }
 
 // Catalog has one entry per channel name. It changes in the same transaction as Channels. Its keys below
-// revokedViewersPrefix are RevokedViewers.
+// revokedViewersPrefix are RevokedViewers, and those below deletedEntriesName name no existing channel.
 type Catalog struct {
 	*Table[CatalogEntry]
 }
@@ -114,7 +114,7 @@ func (c *Channels) repairCatalog(ctx context.Context) error {
 	}
 	unmatched := make(map[string]CatalogEntry, len(entries))
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Key, revokedViewersPrefix) {
+		if !strings.HasPrefix(entry.Key, revokedViewersPrefix) && !strings.HasPrefix(entry.Key, deletedEntriesName) {
 			unmatched[entry.Key] = entry.Value
 		}
 	}

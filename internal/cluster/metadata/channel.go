@@ -246,7 +246,11 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 		if err != nil {
 			return true, err
 		}
-		if isAbsent, err := c.CompareAndDelete(ctx, name, entry.Revision, tombstone, release, lastState, lastLabels, c.catalog.BuildDeletion(name)); isAbsent || err != nil {
+		lastEntry, err := c.catalog.selectDeletedEntries().BuildPut(name, entry.Value.buildCatalogEntry())
+		if err != nil {
+			return true, err
+		}
+		if isAbsent, err := c.CompareAndDelete(ctx, name, entry.Revision, tombstone, release, lastState, lastLabels, lastEntry, c.catalog.BuildDeletion(name)); isAbsent || err != nil {
 			return true, err
 		}
 	}

@@ -25,7 +25,7 @@ const endPollInterval = 300 * time.Millisecond
 // its media has been taken down. They list one gap after the last segment, and no media or cue. It is immutable.
 type deletedChannel struct {
 	knownAccess
-	// final is nil at an edge that did not have the window. startLookup then replaces or removes the entry, and does not block.
+	// final is nil at an edge that did not have the window. startLookup then replaces the entry, and does not block. Both are nil if there is no end.
 	final       *snapshot
 	startLookup func()
 	// startTime is when no edge serves the earlier playlists any more, whose newest number is lower.
@@ -162,13 +162,15 @@ func (e *Edge) prepareEndLookup(ctx context.Context, name string, entry CatalogE
 	expiryTime := time.Now().Add(finalPlaylistDuration)
 	pending := &deletedChannel{knownAccess: access, startTime: time.Now().Add(token.RevocationBound)}
 	replacePending := func() {
-		end, _ := config.ReadEndSince(ctx, name, entry.ID, revision) // After an error, the channel is absent like any other.
-		if end == nil || len(end.InitSections) == 0 {
-			table.entries.CompareAndDelete(name, pending)
-			return
+		end, err := config.ReadEndSince(ctx, name, entry.ID, revision)
+		for err != nil && wait.Sleep(ctx, endPollInterval) && table.find(name, CatalogEntry{}) == pending {
+			end, err = config.ReadEndSince(ctx, name, entry.ID, revision)
 		}
-		final := newSnapshot(newChannel(name, config), fanout.View{Window: buildFinalWindow(end, end)}, &snapshot{})
-		if deleted := (&deletedChannel{knownAccess: access, final: final, startTime: pending.startTime}); table.entries.CompareAndSwap(name, pending, deleted) {
+		deleted := &deletedChannel{knownAccess: access, startTime: pending.startTime}
+		if end != nil && len(end.InitSections) > 0 {
+			deleted.final = newSnapshot(newChannel(name, config), fanout.View{Window: buildFinalWindow(end, end)}, &snapshot{})
+		}
+		if table.entries.CompareAndSwap(name, pending, deleted) {
 			table.removeAfter(time.Until(expiryTime), name, deleted)
 		}
 	}
@@ -253,7 +255,7 @@ func (w *waiter) evaluateAbsentChannel(now time.Time) outcome {
 		return w.fail(frontend.ViewerRevokedResponse)
 	}
 	if deleted.final == nil {
-		if kind := w.resource.Kind; kind != hls.ResourcePlaylist && kind != hls.ResourceInit && !w.resource.IsGap {
+		if kind := w.resource.Kind; deleted.startLookup == nil || kind != hls.ResourcePlaylist && kind != hls.ResourceInit && !w.resource.IsGap {
 			return w.fail(absentChannelResponse)
 		}
 		deleted.startLookup()

@@ -193,7 +193,7 @@ func TestIdleEdgeReadsTheEndOfADeletedChannelOnRequest(t *testing.T) {
 				var readCount atomic.Int64
 				f.edge.channels.config.ReadEndSince = func(_ context.Context, name string, channelID uint64, revision int64) (*media.Header, error) {
 					if readCount.Add(1); !test.hasEnd || name != "shoes" || channelID != 1 || revision != 77 {
-						return nil, context.DeadlineExceeded
+						return nil, nil
 					}
 					return &end, nil
 				}
@@ -210,6 +210,7 @@ func TestIdleEdgeReadsTheEndOfADeletedChannelOnRequest(t *testing.T) {
 				stream := f.getConfirmed(prefix + playlistPath)
 				if f.advanceConfirmed(200 * time.Millisecond); test.isTakenDown || !test.hasEnd {
 					f.requireResponse(stream, absentChannelResponse)
+					f.requireResponse(f.getConfirmed(prefix+playlistPath), absentChannelResponse)
 					return
 				}
 				segment := f.requireFinalPlaylist(stream).Segments[0]
@@ -222,4 +223,28 @@ func TestIdleEdgeReadsTheEndOfADeletedChannelOnRequest(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestIdleEdgeRepeatsAFailedReadOfTheEnd(t *testing.T) {
+	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, _ string) {
+		f.setValidInitSection(f.log.Records[35])
+		end, lastEntry := f.log.AppendEnd().Header, *entry
+		end.InitSections = f.log.Records[35].InitSections
+		f.update(func(view *fanout.View) { *view = fanout.View{IsAbsent: true} })
+		f.advance(finalPlaylistDuration)
+		*entry = CatalogEntry{AbsentAt: time.Now()}
+		recoveryTime := time.Now().Add(6 * time.Second)
+		f.edge.channels.config.ReadEndSince = func(context.Context, string, uint64, int64) (*media.Header, error) {
+			if time.Now().Before(recoveryTime) {
+				return nil, context.DeadlineExceeded
+			}
+			return &end, nil
+		}
+		f.edge.ObserveDeletion(f.Context(), "shoes", lastEntry, 77)
+		f.session = f.openSession()
+		stream := f.getConfirmed(playlistPath + "?_HLS_msn=107&_HLS_part=2")
+		f.advanceConfirmed(7 * time.Second)
+		require.Equal(f, http.StatusServiceUnavailable, stream.response().Status())
+		f.requireFinalPlaylist(f.getConfirmed(playlistPath))
+	})
 }

@@ -31,7 +31,13 @@ func (s *simulator) checkInvariants() {
 			require.LessOrEqual(s.t, record.Duration, int64(partTargetTicks))
 			require.True(s.t, record.EndsSegment || record.Duration >= partTargetTicks*85/100, "part %v is short", record.Position)
 		}
-		require.Equal(s.t, record.Part == 0 && record.Kind != media.KindEnd, record.InitSections != nil)
+		if record.Kind != media.KindEnd {
+			require.Equal(s.t, record.Part == 0, record.InitSections != nil)
+		} else if previous := s.outputs[index-1].Record; record.InitID == previous.InitID {
+			require.Equal(s.t, s.outputs[index-1-previous.Part].Record.InitSections, record.InitSections)
+		} else {
+			require.Nil(s.t, record.InitSections)
+		}
 		if index > 0 {
 			s.checkSuccession(s.outputs[index-1].Record, record)
 		}

@@ -81,9 +81,6 @@ type Output struct {
 
 // Packager packages one timeline of one channel. It is not safe for concurrent use.
 type Packager struct {
-	// EndsWithInitSections gives the end record the init sections of the last segment, from which any edge can build a final playlist.
-	EndsWithInitSections bool
-
 	config Config
 	limits limits
 	// last is the header of the newest record, or nil.
@@ -306,7 +303,7 @@ func (p *Packager) emitRecord(record *media.Record, progress Progress, now time.
 	record.InitID = s.initID
 	if record.Part > 0 {
 		record.InitID = p.last.InitID
-	} else if record.Kind != media.KindEnd || p.EndsWithInitSections && s.initID == p.last.InitID {
+	} else if record.Kind != media.KindEnd || s.initID == p.last.InitID { // From an end's, any edge builds a deleted channel's final playlist.
 		record.InitSections = s.initSections
 	}
 	if record.Kind == media.KindEnd {
