@@ -1009,7 +1009,7 @@ components:
         restricted_names: { type: array, items: { type: string }, description: "Channels that a recovery has made private or left without a stream key of the backup" }
         conflicting_names: { type: array, items: { type: string }, description: "Channels that did not get the restrictions from after the backup, because access has been granted since their restore" }
         drained_regions: { type: array, items: { type: string }, description: Regions that a recovery has left drained }
-        skipped_revocation_count: { type: integer, description: "Revoked certificates of another CA, which were not restored" }
+        skipped_revocation_count: { type: integer, description: "Revoked certificates of another CA, or without a valid signature in the archive, which were not restored" }
         access_log_error: { type: string, description: Why the archive has not supplied all suspensions and revocations that followed the backup }
         missing_outputs: { type: array, items: { $ref: "#/components/schemas/OmittedOutput" }, description: Outputs of the backup that must be added again }
     OmittedOutput:

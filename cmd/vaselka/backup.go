@@ -74,7 +74,7 @@ func newRestoreCommand(options *adminOptions) *cobra.Command {
 				fmt.Fprintf(output, "region %s is drained, as it was before the recovery; \"vaselka region resume %[1]s\" ends that\n", name)
 			}
 			if result.SkippedRevocationCount > 0 {
-				fmt.Fprintf(output, "%d revocations of certificates were not restored, because they are of another CA\n", result.SkippedRevocationCount)
+				fmt.Fprintf(output, "%d revocations of certificates were not restored, because they are of another CA, or no valid control node has signed them\n", result.SkippedRevocationCount)
 			}
 			if result.AccessLogError != "" {
 				fmt.Fprintf(output, "Repeat the suspensions and revocations that followed the backup, or this command once the store answers, because the archive could not be read: %s\n", result.AccessLogError)

@@ -12,6 +12,7 @@ import (
 
 	"vaselka/internal/archive/objectstore"
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/pki"
 )
 
 // The copy of access outlasts etcd, so that a recovery lifts no restriction that followed its backup. Each history of etcd has a fixed
@@ -34,6 +35,8 @@ type AccessShard struct {
 	ForgottenRevision int64 `json:"forgotten_revision,omitempty"`
 	// RevokedTokenHashes has, in shard 0, the revoked admin tokens by name.
 	RevokedTokenHashes map[string][]string `json:"revoked_token_hashes,omitempty"`
+	// RevokedCertificates is set in shard 0 once a certificate has been revoked.
+	RevokedCertificates *pki.SignedRevocations `json:"revoked_certificates,omitempty"`
 }
 
 func formatAccessKeyPrefix(historyTime int64) string {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"vaselka/internal/archive"
 	"vaselka/internal/archive/objectstore"
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/pki"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/transport/wait"
 )
@@ -65,6 +67,7 @@ func (a *API) RunAccessCopier(ctx context.Context) {
 		}
 	})
 	a.ScopedTokens.Subscribe(func(metadata.Change[admin.StoredToken]) { copiers[0].requestUpdate() })
+	a.RevokedCertificates.Subscribe(func(metadata.Change[pki.Revocation]) { copiers[0].requestUpdate() })
 	// An earlier process may have stored neither the creation nor the deletion of a channel.
 	deletions, err := a.Channels.ListDeletedEntries(ctx)
 	for ; err != nil; deletions, err = a.Channels.ListDeletedEntries(ctx) {
@@ -152,9 +155,9 @@ func (c *accessShardCopier) updateShard(ctx context.Context) error {
 		deletions, c.deletions = c.deletions, deletions
 		c.mutex.Unlock()
 		if isChanged, err = c.copyChannels(ctx, shard, channels, deletions); err == nil && c.index == 0 {
-			var areTokensChanged bool
-			areTokensChanged, err = c.copyRevokedTokens(ctx, shard)
-			isChanged = isChanged || areTokensChanged
+			areTokensChanged, tokenErr := c.copyRevokedTokens(ctx, shard)
+			areCertificatesChanged, certificateErr := c.copyRevokedCertificates(ctx, shard)
+			isChanged, err = isChanged || areTokensChanged || areCertificatesChanged, cmp.Or(tokenErr, certificateErr)
 		}
 		if err == nil && c.Channels.GetHistoryID() != historyID {
 			err = errors.New("etcd has been replaced")
@@ -241,4 +244,21 @@ func (c *accessShardCopier) copyRevokedTokens(ctx context.Context, shard *archiv
 	}
 	isChanged, shard.RevokedTokenHashes = !maps.EqualFunc(hashes, shard.RevokedTokenHashes, slices.Equal), hashes
 	return isChanged, err
+}
+
+// copyRevokedCertificates also replaces a list whose signer has been revoked, or is no longer trusted.
+func (c *accessShardCopier) copyRevokedCertificates(ctx context.Context, shard *archive.AccessShard) (isChanged bool, _ error) {
+	revocations, err := c.readRevocations(ctx)
+	if err != nil || len(revocations) == 0 || c.Credentials == nil {
+		return false, err
+	}
+	if stored := shard.RevokedCertificates; stored != nil && reflect.DeepEqual(stored.Revocations, revocations) && c.Credentials.VerifyRevocations(*stored, revocations) == nil {
+		return false, nil
+	}
+	signed, err := c.Credentials.SignRevocations(revocations)
+	if err != nil || c.Credentials.VerifyRevocations(signed, revocations) != nil { // A revoked node leaves the list to the others.
+		return false, err
+	}
+	shard.RevokedCertificates = &signed
+	return true, nil
 }

@@ -55,7 +55,8 @@ type Config struct {
 	// VerifyChain returns an error unless the cluster's authority has issued a node certificate.
 	VerifyChain func([]*x509.Certificate) error
 	// Credentials are this node's. They are nil in tests without certificates.
-	Credentials *pki.Credentials
+	Credentials         *pki.Credentials
+	RevokedCertificates metadata.RevokedCertificates
 	// EtcdMember is nil in tests that run etcd themselves.
 	EtcdMember EtcdMember
 	// Archive is nil if the cluster records nothing.

@@ -58,11 +58,11 @@ func newFixture(t *testing.T) *fixture {
 		AdminToken: testToken, ScopedTokens: NewScopedTokens(etcd), Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),
 		States: replication.NewStates(etcd), Roster: metadata.NewRoster(etcd), DefragmentEtcd: etcd.Defragment,
 		Pathways: metadata.NewPathways(etcd), Outputs: metadata.NewOutputs(etcd), DrainedRegions: metadata.NewDrainedRegions(etcd),
-		Writers: f, UsedCueIDs: origin.NewUsedCueIDs(etcd), Logger: slog.New(slog.DiscardHandler),
+		RevokedCertificates: metadata.NewRevokedCertificates(etcd), Writers: f, UsedCueIDs: origin.NewUsedCueIDs(etcd), Logger: slog.New(slog.DiscardHandler),
 		GetReport: func(name string) *status.Report { return f.reports[name] },
 	})
 	f.StartServing()
-	for _, run := range []func(context.Context){f.Directory.Run, f.Roster.Run, f.Channels.Run, f.States.Run, f.ScopedTokens.Run, f.UsedCueIDs.Run, f.Pathways.Run, f.Outputs.Run, f.DrainedRegions.Run} {
+	for _, run := range []func(context.Context){f.Directory.Run, f.Roster.Run, f.Channels.Run, f.States.Run, f.ScopedTokens.Run, f.UsedCueIDs.Run, f.Pathways.Run, f.Outputs.Run, f.DrainedRegions.Run, f.RevokedCertificates.Run} {
 		metadatatest.RunInBackground(t, run)
 	}
 	f.client = newAdminClient(memnet.StartHTTPServer(t, f).URL)

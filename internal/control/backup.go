@@ -148,7 +148,9 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	if err := metadata.NewStoreIdentities(a.Channels.GetClient()).Restore(request.Context(), backup.StoreIdentities); err != nil {
 		return admin.RestoreResult{}, err
 	}
-	laterStates, accessLogErr := a.readLaterAccess(request.Context(), &backup)
+	shards, accessLogErr := a.readLaterAccess(request.Context(), backup)
+	laterStates := selectLaterStates(backup, shards)
+	addLaterRevocations(&backup, shards, laterStates)
 	channelBackup := metadata.ChannelBackup{
 		Channels: backup.Channels, CreatedAt: backup.CreatedAt, EnforcesTokens: a.TokenKeys != nil, LaterStates: laterStates, LacksLaterStates: accessLogErr != nil,
 		IsOfThisHistory: backup.HistoryID != "" && backup.HistoryID == a.Channels.GetHistoryID(),
@@ -158,11 +160,8 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 			return admin.RestoreResult{}, err
 		}
 	}
-	skippedRevocationCount := 0
-	if a.isOfAnotherAuthority(backup) {
-		skippedRevocationCount, backup.RevokedCertificates = len(backup.RevokedCertificates), nil
-	}
-	if err := a.restoreRevocations(request.Context(), backup.RevokedCertificates); err != nil {
+	skippedRevocationCount, err := a.restoreRevocations(request.Context(), backup, shards)
+	if err != nil {
 		return admin.RestoreResult{}, err
 	}
 	if err := a.restoreSequenceLimit(request.Context(), backup); err != nil {

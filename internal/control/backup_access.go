@@ -12,22 +12,18 @@ import (
 	"vaselka/internal/media"
 )
 
-// readLaterAccess returns, by ID, the states that followed backup in each etcd that is lost, and adds their revocations to backup.
-// With an error, it has used those that it has read.
-func (a *API) readLaterAccess(ctx context.Context, backup *admin.Backup) (map[uint64][]metadata.AccessState, error) {
+// readLaterAccess returns the shards of backup's etcd and of each later one that is lost. With an error, it returns those that it has read.
+func (a *API) readLaterAccess(ctx context.Context, backup admin.Backup) ([]archive.AccessShard, error) {
 	historyID := a.Channels.GetHistoryID()
 	if a.Archive == nil || backup.HistoryID == historyID {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
-	shards, err := a.Archive.ReadAccessShards(ctx, metadata.ParseHistoryTime(backup.HistoryID), metadata.ParseHistoryTime(historyID))
-	states := selectLaterStates(*backup, shards)
-	addLaterRevocations(backup, shards, states)
-	return states, err
+	return a.Archive.ReadAccessShards(ctx, metadata.ParseHistoryTime(backup.HistoryID), metadata.ParseHistoryTime(historyID))
 }
 
-// selectLaterStates takes a channel that a shard may have forgotten for one that is deleted, private and without keys.
+// selectLaterStates returns, by ID, the states that followed backup. It takes a channel that a shard may have forgotten for one that is deleted, private and without keys.
 func selectLaterStates(backup admin.Backup, shards []archive.AccessShard) map[uint64][]metadata.AccessState {
 	states, backupIDs := map[uint64][]metadata.AccessState{}, map[uint64][]uint64{}
 	for _, channel := range backup.Channels {

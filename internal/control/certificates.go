@@ -5,18 +5,18 @@ import (
 	"net/http"
 	"slices"
 
-	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/archive"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/control/admin"
 )
 
 func (a *API) listRevokedCertificates(request *http.Request, _ noBody) (admin.RevokedCertificateList, error) {
-	revocations, err := listLastKnown(request.Context(), a.EtcdMember, metadata.NewRevokedCertificates(a.Channels.GetClient()).Table)
+	revocations, err := listLastKnown(request.Context(), a.EtcdMember, a.RevokedCertificates.Table)
 	return admin.RevokedCertificateList{Revocations: revocations}, err
 }
 
 func (a *API) readRevocations(ctx context.Context) (revocations []pki.Revocation, err error) {
-	entries, err := metadata.NewRevokedCertificates(a.Channels.GetClient()).List(ctx)
+	entries, err := a.RevokedCertificates.List(ctx)
 	for _, entry := range entries {
 		revocations = append(revocations, entry.Value)
 	}
@@ -50,7 +50,7 @@ func (a *API) revokeCertificate(request *http.Request, body admin.CertificateRev
 		// A node that is down and has that name may be the reason for the revocation.
 		excludedNames[node.Name] = isRevoked(node) || node.Name == revocation.Name && a.GetReport(node.Name) == nil
 	}
-	revision, err := metadata.NewRevokedCertificates(a.Channels.GetClient()).AddRevocation(request.Context(), revocation)
+	revision, err := a.RevokedCertificates.AddRevocation(request.Context(), revocation)
 	if err != nil {
 		return noBody{}, err
 	}
@@ -66,15 +66,46 @@ func (a *API) isOfAnotherAuthority(backup admin.Backup) bool {
 	if len(backup.AuthorityIDs) > 0 {
 		return !slices.ContainsFunc(a.Credentials.ListAuthorityIDs(), func(id string) bool { return slices.Contains(backup.AuthorityIDs, id) })
 	}
-	own := pki.NewRevocation(a.Credentials.GetCertificate())
-	return slices.ContainsFunc(backup.RevokedCertificates, func(revocation pki.Revocation) bool {
-		return revocation.Identity == own.Identity && !own.NotBefore.After(revocation.NotBefore)
-	})
+	return slices.ContainsFunc(backup.RevokedCertificates, func(revocation pki.Revocation) bool { return revocation.Includes(a.Credentials.GetCertificate()) })
 }
 
-func (a *API) restoreRevocations(ctx context.Context, revocations []pki.Revocation) error {
+// restoreRevocations applies those of backup, and then those of shards that a control node has signed whose own certificate is not revoked
+// by then. It returns the number of the others.
+func (a *API) restoreRevocations(ctx context.Context, backup admin.Backup, shards []archive.AccessShard) (skippedCount int, _ error) {
+	if a.isOfAnotherAuthority(backup) {
+		skippedCount, backup.RevokedCertificates = len(backup.RevokedCertificates), nil
+	}
+	if err := a.addCertificateRevocations(ctx, backup.RevokedCertificates); err != nil || a.Credentials == nil {
+		return skippedCount, err
+	}
+	known, err := a.readRevocations(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var verified, unverified []pki.Revocation
+	for _, shard := range shards {
+		if signed := shard.RevokedCertificates; signed != nil && a.Credentials.VerifyRevocations(*signed, known) == nil {
+			verified = append(verified, signed.Revocations...)
+		} else if signed != nil {
+			unverified = append(unverified, signed.Revocations...)
+		}
+	}
+	skipped := map[pki.Identity]bool{}
+	for _, revocation := range unverified {
+		isCovering := func(other pki.Revocation) bool {
+			return other.Identity == revocation.Identity && !revocation.NotBefore.After(other.NotBefore)
+		}
+		if !slices.ContainsFunc(known, isCovering) && !slices.ContainsFunc(verified, isCovering) {
+			skipped[revocation.Identity] = true
+		}
+	}
+	// A list of another authority repeats the revocations of its backup.
+	return max(skippedCount, len(skipped)), a.addCertificateRevocations(ctx, verified)
+}
+
+func (a *API) addCertificateRevocations(ctx context.Context, revocations []pki.Revocation) error {
 	for _, revocation := range revocations {
-		if _, err := metadata.NewRevokedCertificates(a.Channels.GetClient()).AddRevocation(ctx, revocation); err != nil {
+		if _, err := a.RevokedCertificates.AddRevocation(ctx, revocation); err != nil {
 			return err
 		}
 	}

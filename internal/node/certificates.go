@@ -59,8 +59,8 @@ func (n *Node) followRevocations() {
 			n.authorizer.Revoke(revocation)
 		}
 	}
-	revocations := metadata.NewRevokedCertificates(n.etcd)
-	revocations.Subscribe(func(change metadata.Change[pki.Revocation]) {
+	n.revocations = metadata.NewRevokedCertificates(n.etcd)
+	n.revocations.Subscribe(func(change metadata.Change[pki.Revocation]) {
 		if !change.Current.Exists() {
 			return
 		}
@@ -70,5 +70,5 @@ func (n *Node) followRevocations() {
 			}
 		}
 	})
-	n.addCache(revocations)
+	n.addCache(n.revocations)
 }

@@ -97,8 +97,8 @@ func (r *controlRole) setUp(node *Node) error {
 		Writers: origin.NewCueClient(node.peerDialer), GetReport: reports.Report,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
 		Pathways: pathways, DrainedRegions: drainedRegions, Roster: roster, DefragmentEtcd: node.etcd.Defragment, VerifyChain: node.authorizer.VerifyChain,
-		Credentials: node.authorizer.Credentials,
-		Outputs:     outputs, OutputGuard: restream.Guard{AllowedNetworks: allowedNetworks},
+		Credentials: node.authorizer.Credentials, RevokedCertificates: node.revocations,
+		Outputs: outputs, OutputGuard: restream.Guard{AllowedNetworks: allowedNetworks},
 		Archive: node.archive, TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(api.ReclaimCueIDs)

@@ -45,16 +45,17 @@ type Node struct {
 	reloadSignals <-chan os.Signal
 
 	// These are ready when role.setUp is called. ctx ends after the drain.
-	ctx        context.Context
-	self       topology.Node
-	logger     *slog.Logger
-	logWriter  logWriter
-	registry   *prometheus.Registry
-	authorizer *access.Authorizer
-	peerDialer wire.Dialer
-	etcd       *metadata.Client
-	directory  *metadata.Directory
-	peerServer *wire.Server
+	ctx         context.Context
+	self        topology.Node
+	logger      *slog.Logger
+	logWriter   logWriter
+	registry    *prometheus.Registry
+	authorizer  *access.Authorizer
+	revocations metadata.RevokedCertificates
+	peerDialer  wire.Dialer
+	etcd        *metadata.Client
+	directory   *metadata.Directory
+	peerServer  *wire.Server
 	// archive is nil without --archive-url.
 	archive *archive.Archive
 	// endpoints holds the paths that every role serves. mux has them too, for the roles that use net/http.

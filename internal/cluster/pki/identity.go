@@ -81,3 +81,8 @@ type Revocation struct {
 func NewRevocation(certificate *x509.Certificate) Revocation {
 	return Revocation{ParseIdentity(certificate), certificate.NotBefore.UTC()}
 }
+
+// Includes reports whether r revokes certificate.
+func (r Revocation) Includes(certificate *x509.Certificate) bool {
+	return ParseIdentity(certificate) == r.Identity && !certificate.NotBefore.After(r.NotBefore)
+}

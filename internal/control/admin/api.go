@@ -237,7 +237,8 @@ type RestoreResult struct {
 	ConflictingNames []string `json:"conflicting_names,omitempty"`
 	// DrainedRegions lists the regions that a recovery has left drained.
 	DrainedRegions []string `json:"drained_regions,omitempty"`
-	// SkippedRevocationCount counts the revoked certificates that were not restored because another authority has issued them.
+	// SkippedRevocationCount counts the revoked certificates that were not restored because another authority has issued them, or
+	// because their copy in the archive has no valid signature.
 	SkippedRevocationCount int `json:"skipped_revocation_count,omitempty"`
 	// AccessLogError says why the archive has not supplied all suspensions and revocations that followed the backup.
 	AccessLogError string `json:"access_log_error,omitempty"`
