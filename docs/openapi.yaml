@@ -964,6 +964,10 @@ components:
         store_identities: { type: object, additionalProperties: { type: string }, description: "The identity of each store of recordings, by the hash of its URL, and no-legacy-store if no earlier release has recorded" }
         authority_ids: { type: array, items: { type: string }, description: A cluster that trusts none of these CAs skips revoked_certificates }
         suspended_deleted_ids: { type: array, items: { type: string }, description: IDs of the channels that were suspended when they were deleted }
+        released_names:
+          type: object
+          description: The last deleted channel of each name, for 31 days. The times are Unix seconds.
+          additionalProperties: { type: object, properties: { id: { type: string }, deleted: { type: integer }, earlier: { type: integer } } }
         revoked_admin_tokens: { type: array, items: { type: string }, description: "Names that no later restore creates; since version 3" }
         revoked_admin_token_hashes:
           type: object

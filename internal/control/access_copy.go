@@ -177,7 +177,7 @@ func (c *accessShardCopier) copyChannels(ctx context.Context, shard *archive.Acc
 	states, now := map[uint64]metadata.AccessState{}, c.GetEarliestTime()
 	for id, entry := range channels {
 		state := entry.Value.DescribeAccess()
-		state.Revision = entry.Revision
+		state.Revision, state.Name = entry.Revision, entry.Key
 		states[id] = state
 	}
 	for id, stored := range shard.Channels {
@@ -223,13 +223,14 @@ func (c *accessShardCopier) describeDeletion(ctx context.Context, id uint64, del
 	switch {
 	case deletion.Value.HasState() && deletion.Revision >= stored.Revision:
 		state = deletion.Value.Channel.DescribeAccess()
-		state.Revision, state.DeletedAt = deletion.Revision, deletion.Value.DeletedAt
+		state.Revision, state.Name, state.DeletedAt = deletion.Revision, deletion.Value.Name, deletion.Value.DeletedAt
 		return state, nil
 	case !stored.DeletedAt.IsZero() && deletion.Revision <= stored.Revision:
 		return stored, nil
 	}
 	return metadata.AccessState{
 		Revision: cmp.Or(c.Channels.Revision(), math.MaxInt64), DeletedAt: c.GetRestrictionTime(), MayHaveRevokedViewers: true,
+		Name: stored.Name, NameReleaseSeconds: stored.NameReleaseSeconds,
 		IsSuspended: stored.IsSuspended || stored.Revision < deletion.Revision && deletion.Value.Channel.Settings.IsSuspended,
 	}, nil
 }

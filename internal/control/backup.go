@@ -65,6 +65,9 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	if backup.SuspendedDeletedIDs, err = a.listSuspendedDeletedIDs(request.Context(), backup.Channels); err != nil {
 		return admin.Backup{}, err
 	}
+	if backup.ReleasedNames, err = a.readReleasedNames(request.Context()); err != nil {
+		return admin.Backup{}, err
+	}
 	if backup.StoreIdentities, err = metadata.NewStoreIdentities(a.Channels.GetClient()).ReadAll(request.Context()); err != nil {
 		return admin.Backup{}, err
 	}
@@ -110,6 +113,11 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 			return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: %v", err)
 		}
 	}
+	for name := range backup.ReleasedNames {
+		if err := media.ValidateChannelName(name); err != nil {
+			return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: released_names: %v", err)
+		}
+	}
 	for name, stored := range backup.ScopedTokens {
 		if err := validateScopedToken(name, stored.Scopes); err != nil {
 			return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: %v", err)
@@ -153,7 +161,7 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	addLaterRevocations(&backup, shards, laterStates)
 	channelBackup := metadata.ChannelBackup{
 		Channels: backup.Channels, CreatedAt: backup.CreatedAt, EnforcesTokens: a.TokenKeys != nil, LaterStates: laterStates, LacksLaterStates: accessLogErr != nil,
-		IsOfThisHistory: backup.HistoryID != "" && backup.HistoryID == a.Channels.GetHistoryID(),
+		IsOfThisHistory: backup.HistoryID != "" && backup.HistoryID == a.Channels.GetHistoryID(), ReleasedNames: a.collectReleasedNames(backup, laterStates),
 	}
 	for name, stored := range tokens {
 		if err := a.restoreToken(request.Context(), name, stored, backup); err != nil {

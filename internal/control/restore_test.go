@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/archive/archivetest"
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
@@ -280,7 +282,7 @@ func TestRestoreRevivesNoKeyThatWasRevokedSinceARecovery(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRecoveryForgetsAReleasedName(t *testing.T) {
+func TestRecoveryKeepsAReleasedName(t *testing.T) {
 	t.Parallel()
 	memnet.RunTest(t, func(t *testing.T) {
 		original, recovered, ctx := newFixture(t), newFixture(t), t.Context()
@@ -289,15 +291,56 @@ func TestKnownIssueRecoveryForgetsAReleasedName(t *testing.T) {
 		require.NoError(t, original.client.DeleteChannel(ctx, "shop"))
 		backup, err := original.client.Backup(ctx)
 		require.NoError(t, err)
+		require.NotZero(t, backup.ReleasedNames["shop"].DeletionSeconds)
 		_, err = recovered.client.RestoreBackup(ctx, backup)
 		require.NoError(t, err)
 		_, err = recovered.client.ProvisionChannel(ctx, "shop", "")
 		require.NoError(t, err)
-		require.Zero(t, recovered.readChannel(t, "shop").NameReleaseSeconds)
+		require.Equal(t, backup.ReleasedNames["shop"].DeletionSeconds, recovered.readChannel(t, "shop").NameReleaseSeconds)
 	})
-	if !t.Failed() {
-		t.Skip("expected failure of SECURITY-601: the new channel accepts the deleted one's tokens that have no vaselka_channel")
-	}
+}
+
+func TestRecoveryReleasesTheNamesThatFollowedItsBackup(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		store, ctx := archivetest.NewMemoryStore(), t.Context()
+		original := startLoggingFixture(t, store)
+		_, backup := original.provisionPublicChannels(t, "unchanged", "returned", "replaced")
+		keys, _ := original.provisionPublicChannels(t, "deleted", "lost", "continued")
+		for _, name := range []string{"deleted", "returned", "replaced"} {
+			require.NoError(t, original.client.DeleteChannel(ctx, name))
+		}
+		original.provisionPublicChannels(t, "replaced")
+
+		recovered := startLoggingFixture(t, store)
+		recovered.restoreCompletely(t, backup)
+		recovered.provisionPublicChannels(t, "deleted", "lost", "new")
+		_, err := recovered.Channels.CreateWithUsedID(ctx, "continued", metadata.Channel{ID: keys["continued"].ChannelID}, func() error { return nil })
+		require.NoError(t, err)
+		for name, isReused := range map[string]bool{"unchanged": false, "returned": false, "continued": false, "new": false, "replaced": true, "deleted": true, "lost": true} {
+			assert.Equal(t, isReused, recovered.readChannel(t, name).NameReleaseSeconds != 0, name)
+		}
+	})
+}
+
+func TestBackupHasEveryReleasedName(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f, now := newFixture(t), time.Now().Unix()
+		expected := map[string]metadata.ReleasedName{}
+		for index := range 20_001 { // That is more than a page.
+			expected[fmt.Sprint("show-", index)] = metadata.ReleasedName{ChannelID: 7, DeletionSeconds: now}
+		}
+		f.restoreCompletely(t, admin.Backup{Version: backupVersion, ReleasedNames: expected})
+		f.restoreCompletely(t, admin.Backup{Version: backupVersion, ReleasedNames: map[string]metadata.ReleasedName{
+			"show-0": {ChannelID: 8, DeletionSeconds: now - 5}, "show-1": {ChannelID: 8, DeletionSeconds: now + 5},
+		}})
+		expected["show-0"] = metadata.ReleasedName{ChannelID: 7, DeletionSeconds: now, EarlierSeconds: now - 5}
+		expected["show-1"] = metadata.ReleasedName{ChannelID: 8, DeletionSeconds: now + 5, EarlierSeconds: now}
+		backup, err := f.client.Backup(t.Context())
+		require.NoError(t, err)
+		require.True(t, maps.Equal(expected, backup.ReleasedNames), "the backup has %d names", len(backup.ReleasedNames))
+	})
 }
 
 func TestKnownIssueEarlierBackupRevokesAnotherAuthoritysEdge(t *testing.T) {

@@ -10,6 +10,10 @@ import (
 type AccessState struct {
 	// Revision is that of etcd at which the state was written.
 	Revision int64 `json:"revision"`
+	// Name is empty if it is not known.
+	Name string `json:"name,omitempty"`
+	// NameReleaseSeconds is Channel.NameReleaseSeconds.
+	NameReleaseSeconds int64 `json:"name_release_seconds,omitempty"`
 	// DeletedAt is zero while the channel exists.
 	DeletedAt   time.Time `json:"deleted_at,omitzero"`
 	IsSuspended bool      `json:"suspended,omitempty"`
@@ -25,9 +29,12 @@ type AccessState struct {
 	MayHaveRevokedViewers bool `json:"-"`
 }
 
-// DescribeAccess returns the state of a channel that exists, without Revision and RevokedViewers.
+// DescribeAccess returns the state of a channel that exists, without Revision, Name and RevokedViewers.
 func (c Channel) DescribeAccess() AccessState {
-	state := AccessState{IsSuspended: c.Settings.IsSuspended, IsPublic: c.Settings.IsPublic, IsRestored: c.Origin != nil, MayHaveRevokedViewers: c.RevocationID != 0}
+	state := AccessState{
+		IsSuspended: c.Settings.IsSuspended, IsPublic: c.Settings.IsPublic, IsRestored: c.Origin != nil, MayHaveRevokedViewers: c.RevocationID != 0,
+		NameReleaseSeconds: c.NameReleaseSeconds,
+	}
 	for _, key := range c.StreamKeys {
 		state.KeyTimes = append(state.KeyTimes, key.CreatedAt.UnixNano())
 	}

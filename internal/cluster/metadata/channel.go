@@ -111,7 +111,7 @@ type Channels struct {
 	tombstones    *Table[struct{}]
 	deleted       *Table[DeletedChannel]
 	catalog       Catalog
-	releasedNames *Table[releasedName]
+	releasedNames *Table[ReleasedName]
 	// replacedLabels has the earlier labels that undelivered events may need.
 	replacedLabels *Table[Labels]
 	// seenLabels maps a seenLabelsKey to *Labels, once RememberLabels has been called.
@@ -126,7 +126,7 @@ func NewChannels(client *Client) *Channels {
 	return &Channels{
 		Table: NewTable[Channel](client, "channels"), tombstones: NewTable[struct{}](client, "deleted-channels"),
 		deleted: NewTable[DeletedChannel](client, "last-channel-states"), catalog: NewCatalog(client), readLimiter: rate.NewLimiter(50, 500),
-		replacedLabels: NewTable[Labels](client, replacedLabelsTableName), releasedNames: NewTable[releasedName](client, "released-names"),
+		replacedLabels: NewTable[Labels](client, replacedLabelsTableName), releasedNames: NewTable[ReleasedName](client, "released-names"),
 		GetDeletionTime: time.Now,
 	}
 }
@@ -234,7 +234,7 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 			origin.IsChanged = true
 		}
 		deletionTime := c.GetDeletionTime().UTC()
-		release, err := c.releasedNames.BuildPut(name, releasedName{entry.Value.ID, deletionTime.Unix(), entry.Value.NameReleaseSeconds})
+		release, err := c.releasedNames.BuildPut(name, ReleasedName{entry.Value.ID, deletionTime.Unix(), entry.Value.NameReleaseSeconds})
 		if err != nil {
 			return true, err
 		}

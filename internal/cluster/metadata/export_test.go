@@ -40,3 +40,8 @@ func SendProbe(ctx context.Context, client *Client) error {
 func (c *Channels) ReclaimDeletedEvery(ctx context.Context, interval time.Duration, getTime func() time.Time) {
 	c.runDeletedReclaimer(ctx, interval, getTime)
 }
+
+// ReclaimReleasedNamesEvery is ReclaimReleasedNames with another interval.
+func (c *Channels) ReclaimReleasedNamesEvery(ctx context.Context, interval time.Duration, getTime func() time.Time) {
+	c.runNameReclaimer(ctx, interval, getTime)
+}

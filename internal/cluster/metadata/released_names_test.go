@@ -44,3 +44,25 @@ func TestOnlyAnotherChannelsDeletionMarksANameAsReused(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueReleasedNameIsForgottenAfterItsRetention(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		channels := metadata.NewChannels(metadatatest.StartEtcdInMemory(t).NewClient(t))
+		_, err := channels.Create(t.Context(), "shop", metadata.Channel{ID: 7})
+		require.NoError(t, err)
+		_, err = channels.Delete(t.Context(), "shop")
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		channels.ReclaimReleasedNamesEvery(ctx, time.Second, func() time.Time { return time.Now().AddDate(0, 0, 32) })
+		_, err = channels.Create(t.Context(), "shop", metadata.Channel{ID: 8})
+		require.NoError(t, err)
+		entry, err := channels.Get(t.Context(), "shop")
+		require.NoError(t, err)
+		require.Zero(t, entry.Value.NameReleaseSeconds)
+	})
+	if !t.Failed() {
+		t.Skip("expected failure of SECURITY-601: the new channel accepts the deleted one's tokens that have no vaselka_channel")
+	}
+}

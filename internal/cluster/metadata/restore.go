@@ -35,6 +35,8 @@ type ChannelBackup struct {
 	LaterStates map[uint64][]AccessState
 	// LacksLaterStates reports that some could not be read. A later call then restricts the channels that this one has created.
 	LacksLaterStates bool
+	// ReleasedNames has the names of the channels that were deleted or lost.
+	ReleasedNames map[string]ReleasedName
 }
 
 // RestoreOutcome names, in order, the channels that Restore has not simply created.
@@ -78,7 +80,11 @@ func (c *Channels) Restore(ctx context.Context, backup ChannelBackup) (outcome R
 			slices.Sort(outcome.SuspendedNames)
 			slices.Sort(outcome.RestrictedNames)
 			slices.Sort(outcome.ConflictingNames)
-			return outcome, c.client.replaceEmptySuffix(ctx, restoredHistorySuffix)
+			if err := c.client.replaceEmptySuffix(ctx, restoredHistorySuffix); err != nil {
+				return outcome, err
+			}
+			// These come last, because no show waits for them.
+			return outcome, c.restoreReleasedNames(ctx, backup.ReleasedNames, state.releasedNames)
 		}
 	}
 }
@@ -138,7 +144,7 @@ type restoreState struct {
 	// lastForgottenTime is that of the last deletion that deleted lacks.
 	lastForgottenTime time.Time
 	revokedViewers    []RevokedViewer
-	releasedNames     map[string]releasedName
+	releasedNames     map[string]Entry[ReleasedName]
 }
 
 // readRestoreState reads the tombstones first, so that a creation or deletion which a later read misses fails a batch's conditions.
@@ -159,7 +165,7 @@ func (c *Channels) readRestoreState(ctx context.Context) (state restoreState, er
 	if state.revokedViewers, err = c.ListRevokedViewers(ctx, 0); err != nil {
 		return state, err
 	}
-	if state.releasedNames, err = c.listReleasedNames(ctx); err != nil {
+	if state.releasedNames, err = c.ListReleasedNames(ctx); err != nil {
 		return state, err
 	}
 	forgotten, err := c.deleted.ReadFloor(ctx)
@@ -212,7 +218,7 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 			channel.RevocationID = GenerateRevocationID()
 		}
 		channel.EnforcesTokens = channel.EnforcesTokens || backup.EnforcesTokens
-		item.channel = s.releasedNames[name].markReuse(channel)
+		item.channel = s.releasedNames[name].Value.Merge(backup.ReleasedNames[name]).markReuse(channel)
 		missing = append(missing, item)
 	}
 	slices.Sort(existingNames)

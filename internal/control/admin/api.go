@@ -212,6 +212,8 @@ type Backup struct {
 	AuthorityIDs []string `json:"authority_ids,omitempty"`
 	// SuspendedDeletedIDs has the IDs of the channels that were suspended when they were deleted.
 	SuspendedDeletedIDs []string `json:"suspended_deleted_ids,omitempty"`
+	// ReleasedNames has the names of recently deleted channels, whose tokens must not play a later channel.
+	ReleasedNames map[string]metadata.ReleasedName `json:"released_names,omitempty"`
 	// StoreIdentities is the content of metadata.StoreIdentities.
 	StoreIdentities map[string]string `json:"store_identities,omitempty"`
 	// HistoryID identifies the etcd cluster. A recovery changes it.
