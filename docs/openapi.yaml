@@ -950,6 +950,7 @@ components:
                   key_hashes: { type: array, items: { type: string } }
                   lacks_later_states: { type: boolean }
                   has_grant: { type: boolean }
+                  inherited: { type: object, properties: { suspended: { type: boolean }, private: { type: boolean }, viewer_revision: { type: integer } } }
                   changed: { type: boolean }
               stream_keys:
                 type: array

@@ -198,9 +198,11 @@ func (c *accessShardCopier) copyChannels(ctx context.Context, shard *archive.Acc
 			continue
 		}
 		if state.MayHaveRevokedViewers {
-			if state.RevokedViewers, err = c.Channels.ListRevokedViewers(ctx, id); err != nil {
+			viewers, err := c.Channels.SelectRevokedViewers(id).List(ctx)
+			if err != nil {
 				return false, err
 			}
+			state.SetRevokedViewers(viewers)
 		}
 		shard.Channels[id], isChanged = state, true
 	}

@@ -11,6 +11,7 @@ import (
 	"vaselka/internal/archive/archivetest"
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/delivery/token"
 	"vaselka/internal/transport/memnet"
 )
 
@@ -91,20 +92,60 @@ func TestRecoveryKeepsAccessThatWasRevokedAndGrantedAgain(t *testing.T) {
 	})
 }
 
-func TestKnownIssueMistakenRestoreRestrictsTheNextRecovery(t *testing.T) {
+func TestMistakenRestorePassesOnOnlyItsOwnRestrictions(t *testing.T) {
 	t.Parallel()
 	memnet.RunTest(t, func(t *testing.T) {
-		store := archivetest.NewMemoryStore()
+		store, ctx := archivetest.NewMemoryStore(), t.Context()
 		original := startLoggingFixture(t, store)
-		original.provisionPublicChannels(t, "shop")
-		original.setAccess(t, "shop", true, true)
+		keys, _ := original.provisionPublicChannels(t, "inherited", "repeated", "later", "replaced")
+		revokeViewers := func(f *fixture, viewerIDs ...string) {
+			require.NoError(t, f.Channels.RevokeViewers(ctx, "inherited", keys["inherited"].ChannelID, viewerIDs, time.Now().Add(time.Hour)))
+		}
+		revokeViewers(original, "ann", "bob")
+		original.setAccess(t, "inherited", false, true)
+		original.setAccess(t, "repeated", false, true)
 		_, olderBackup := original.provisionPublicChannels(t)
-		original.setAccess(t, "shop", true, false)
+		for _, viewerID := range []string{"ann", "bob"} {
+			require.NoError(t, original.Channels.ReadmitViewer(ctx, "inherited", keys["inherited"].ChannelID, viewerID))
+		}
+		require.NoError(t, original.client.DeleteChannel(ctx, "replaced"))
+		original.provisionPublicChannels(t, "replaced")
+		original.setAccess(t, "inherited", true, false)
+		original.setAccess(t, "repeated", true, false)
 		_, backup := original.provisionPublicChannels(t)
-		startLoggingFixture(t, store).restoreCompletely(t, olderBackup)
-		require.Equal(t, []string{"shop"}, startLoggingFixture(t, store).restoreCompletely(t, backup).SuspendedNames)
+		original.setAccess(t, "later", false, true)
+
+		mistaken := startLoggingFixture(t, store)
+		mistaken.TokenKeys = new(token.Keys)
+		mistaken.restoreCompletely(t, olderBackup)
+		revokeViewers(mistaken, "ann", "carol")
+		_, err := mistaken.client.UpdateSettings(ctx, "inherited", admin.SettingsPatch{Labels: &metadata.Labels{"seller": "7"}})
+		require.NoError(t, err)
+		_, err = mistaken.client.UpdateSettings(ctx, "repeated", admin.SettingsPatch{IsSuspended: new(true), IsPublic: new(false)})
+		require.NoError(t, err)
+
+		recovered := startLoggingFixture(t, store)
+		result := recovered.restoreCompletely(t, backup)
+		assert.Equal(t, []string{"later", "repeated"}, result.SuspendedNames)
+		assert.Equal(t, []string{"later", "repeated"}, result.RestrictedNames)
+		assert.Equal(t, backup.Channels["replaced"].NameReleaseSeconds, recovered.readChannel(t, "replaced").NameReleaseSeconds)
+		viewers, err := recovered.Channels.ListRevokedViewers(ctx, 0)
+		require.NoError(t, err)
+		require.Len(t, viewers, 2)
+		assert.Equal(t, []string{"ann", "carol"}, []string{viewers[0].ViewerID, viewers[1].ViewerID})
 	})
-	if !t.Failed() {
-		t.Skip("expected failure of HANG-609: the channel has the older backup's suspension")
-	}
+}
+
+func TestRecoveryFromAnOlderBackupGetsTheInheritedRestrictions(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		store, original := archivetest.NewMemoryStore(), newFixture(t) // Like an earlier release, it keeps no copy of access.
+		_, olderBackup := original.provisionPublicChannels(t, "shop")
+		original.setAccess(t, "shop", false, true)
+		_, backup := original.provisionPublicChannels(t)
+		startLoggingFixture(t, store).restoreCompletely(t, backup)
+		result := startLoggingFixture(t, store).restoreCompletely(t, olderBackup)
+		assert.Equal(t, []string{"shop"}, result.SuspendedNames)
+		assert.Equal(t, []string{"shop"}, result.RestrictedNames)
+	})
 }

@@ -37,7 +37,11 @@ func selectLaterStates(backup admin.Backup, shards []archive.AccessShard) map[ui
 		}
 		for id, state := range shard.Channels {
 			if state.Revision > afterRevision {
-				state.IsRestored = state.IsRestored && !isOfBackup // The backup's own history has had all of its keys.
+				if isOfBackup {
+					state.IsRestored = false // The backup's own history has had all of its keys.
+				} else {
+					state = state.DropInherited(backup.CreatedAt)
+				}
 				states[id] = append(states[id], state)
 			}
 		}

@@ -49,6 +49,7 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 		if patch.IsPublic != nil && *patch.IsPublic || patch.IsSuspended != nil && !*patch.IsSuspended {
 			entry.Value.RecordGrant()
 		}
+		entry.Value.RecordAccessSettings(patch.IsSuspended != nil, patch.IsPublic != nil)
 		if patch.Labels != nil {
 			state, err := a.readState(request.Context(), entry.Key)
 			if err != nil {

@@ -25,6 +25,10 @@ type AccessState struct {
 	// RevokedKeyHashes are those of BackupOrigin.KeyHashes that the channel no longer has.
 	RevokedKeyHashes []string        `json:"revoked_key_hashes,omitempty"`
 	RevokedViewers   []RevokedViewer `json:"revoked_viewers,omitempty"`
+	// OriginTime and Inherited are those of the channel's BackupOrigin. InheritedViewerCount counts the first RevokedViewers.
+	OriginTime           time.Time             `json:"origin_time,omitzero"`
+	Inherited            InheritedRestrictions `json:"inherited,omitzero"`
+	InheritedViewerCount uint                  `json:"inherited_viewer_count,omitempty"`
 	// MayHaveRevokedViewers spares the read of RevokedViewers for most channels.
 	MayHaveRevokedViewers bool `json:"-"`
 }
@@ -39,11 +43,38 @@ func (c Channel) DescribeAccess() AccessState {
 		state.KeyTimes = append(state.KeyTimes, key.CreatedAt.UnixNano())
 	}
 	if c.Origin != nil {
+		state.OriginTime, state.Inherited = c.Origin.CreatedAt, c.Origin.Inherited
 		state.RevokedKeyHashes = slices.DeleteFunc(slices.Clone(c.Origin.KeyHashes), func(hash string) bool {
 			return slices.ContainsFunc(c.StreamKeys, func(key StreamKey) bool { return key.SHA256 == hash })
 		})
 	}
 	return state
+}
+
+// SetRevokedViewers takes all revocations of the state's channel.
+func (s *AccessState) SetRevokedViewers(entries []Entry[RevokedViewer]) {
+	var inherited, own []RevokedViewer
+	for _, entry := range entries {
+		if entry.Revision <= s.Inherited.ViewerRevision {
+			inherited = append(inherited, entry.Value)
+		} else {
+			own = append(own, entry.Value)
+		}
+	}
+	s.RevokedViewers, s.InheritedViewerCount = slices.Concat(inherited, own), uint(len(inherited))
+}
+
+// DropInherited returns s without the restrictions that it has from a backup which is older than backupTime.
+func (s AccessState) DropInherited(backupTime time.Time) AccessState {
+	if !s.OriginTime.Before(backupTime) {
+		return s
+	}
+	if s.Inherited.IsSuspended { // Nobody has watched under this name.
+		s.IsSuspended, s.Name = false, ""
+	}
+	s.IsPublic = s.IsPublic || s.Inherited.IsPrivate
+	s.RevokedViewers = s.RevokedViewers[min(s.InheritedViewerCount, uint(len(s.RevokedViewers))):]
+	return s
 }
 
 // maxRevokedKeyCount limits Channel.RevokedKeys.

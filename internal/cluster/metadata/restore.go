@@ -100,6 +100,16 @@ type BackupOrigin struct {
 	LacksLaterStates bool `json:"lacks_later_states,omitempty"`
 	// HasGrant reports that an operator has granted access while LacksLaterStates was set. That is newer than those states.
 	HasGrant bool `json:"has_grant,omitempty"`
+	// Inherited has the restrictions that the restore has given the channel, and that no operator has set since.
+	Inherited InheritedRestrictions `json:"inherited,omitzero"`
+}
+
+// InheritedRestrictions were made before a backup, or in a history whose states a recovery reads itself. A recovery from a newer backup ignores them.
+type InheritedRestrictions struct {
+	IsSuspended bool `json:"suspended,omitempty"`
+	IsPrivate   bool `json:"private,omitempty"`
+	// ViewerRevision is the highest revision of the restored revocations of viewers.
+	ViewerRevision int64 `json:"viewer_revision,omitempty"`
 }
 
 func newBackupOrigin(channel Channel, createdAt time.Time) *BackupOrigin {
@@ -115,7 +125,7 @@ func newBackupOrigin(channel Channel, createdAt time.Time) *BackupOrigin {
 func mergeRestrictions(deleted, newer Channel) Channel {
 	merged := newer
 	if origin := *deleted.Origin; origin.IsChanged {
-		origin.CreatedAt = newer.Origin.CreatedAt
+		origin.CreatedAt, origin.Inherited = newer.Origin.CreatedAt, InheritedRestrictions{}
 		merged = deleted
 		merged.Origin = &origin
 		merged.StreamKeys = slices.DeleteFunc(slices.Clone(deleted.StreamKeys), func(key StreamKey) bool {
@@ -143,7 +153,7 @@ type restoreState struct {
 	deleted            map[uint64]DeletedChannel
 	// lastForgottenTime is that of the last deletion that deleted lacks.
 	lastForgottenTime time.Time
-	revokedViewers    []RevokedViewer
+	revokedViewers    []Entry[RevokedViewer]
 	releasedNames     map[string]Entry[ReleasedName]
 }
 
@@ -162,7 +172,7 @@ func (c *Channels) readRestoreState(ctx context.Context) (state restoreState, er
 	if state.deleted, err = c.ListDeleted(ctx); err != nil {
 		return state, err
 	}
-	if state.revokedViewers, err = c.ListRevokedViewers(ctx, 0); err != nil {
+	if state.revokedViewers, err = c.SelectRevokedViewers(0).List(ctx); err != nil {
 		return state, err
 	}
 	if state.releasedNames, err = c.ListReleasedNames(ctx); err != nil {
@@ -175,12 +185,12 @@ func (c *Channels) readRestoreState(ctx context.Context) (state restoreState, er
 
 // selectMissing returns the channels to create, and the names of the others in order.
 func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredChannel, existingNames, renamedNames []string) {
-	isNameUsed, isIDUsed, hasRevokedViewers := map[string]bool{}, map[uint64]bool{}, map[uint64]bool{}
+	isNameUsed, isIDUsed, viewerRevisions := map[string]bool{}, map[uint64]bool{}, map[uint64]int64{}
 	for _, entry := range s.channels {
 		isNameUsed[entry.Key], isIDUsed[entry.Value.ID] = true, true
 	}
 	for _, viewer := range s.revokedViewers {
-		hasRevokedViewers[viewer.ChannelID] = true
+		viewerRevisions[viewer.Value.ChannelID] = max(viewerRevisions[viewer.Value.ChannelID], viewer.Revision)
 	}
 	mayHaveBeenDeleted := backup.IsOfThisHistory || !s.lastForgottenTime.IsZero() && !s.lastForgottenTime.Before(backup.CreatedAt)
 	// If the backup itself has an ID twice, the later channel is the renamed one, and keeps it.
@@ -204,17 +214,20 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 			channel.Origin.LacksLaterStates = backup.LacksLaterStates
 		}
 		deleted, isDeleted := s.deleted[channel.ID]
-		if origin := deleted.Channel.Origin; origin != nil && channel.Origin != nil && backup.CreatedAt.After(origin.CreatedAt) {
+		switch origin := deleted.Channel.Origin; {
+		case origin != nil && channel.Origin != nil && backup.CreatedAt.After(origin.CreatedAt):
 			channel = mergeRestrictions(deleted.Channel, channel)
-		} else if deleted.HasState() {
+		case deleted.HasState():
 			channel = deleted.Channel
-		} else if isDeleted || mayHaveBeenDeleted {
+		case isDeleted || mayHaveBeenDeleted:
 			channel.Settings.IsSuspended = true
+		case channel.Origin != nil:
+			channel.Origin.Inherited = InheritedRestrictions{channel.Settings.IsSuspended, !channel.Settings.IsPublic, viewerRevisions[channel.ID]}
 		}
 		if channel.LacksLaterStatesOf(backup) {
 			channel = backup.completeChannel(channel, backup.Channels[name].StreamKeys)
 		}
-		if hasRevokedViewers[channel.ID] {
+		if viewerRevisions[channel.ID] != 0 {
 			channel.RevocationID = GenerateRevocationID()
 		}
 		channel.EnforcesTokens = channel.EnforcesTokens || backup.EnforcesTokens

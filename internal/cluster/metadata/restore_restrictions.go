@@ -30,6 +30,16 @@ func (c *Channel) RecordGrant() bool {
 	return true
 }
 
+// RecordAccessSettings makes the settings that an operator has set this history's own, also if their values are the same.
+func (c *Channel) RecordAccessSettings(setsSuspension, setsPrivacy bool) {
+	if c.Origin != nil {
+		origin := *c.Origin
+		origin.Inherited.IsSuspended = origin.Inherited.IsSuspended && !setsSuspension
+		origin.Inherited.IsPrivate = origin.Inherited.IsPrivate && !setsPrivacy
+		c.Origin = &origin
+	}
+}
+
 // completeChannel returns a channel for which LacksLaterStatesOf is true with the restrictions that backup now has.
 func (b ChannelBackup) completeChannel(channel Channel, backupKeys []StreamKey) Channel {
 	origin := *channel.Origin
