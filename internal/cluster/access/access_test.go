@@ -263,6 +263,5 @@ func TestKnownIssueCertificatesPermitOtherNodesKeys(t *testing.T) {
 	stateWrite := &pb.TxnRequest{Success: buildPut("logs/any-channel", "", 0)}
 	require.NoError(t, metadata.AuthorizeNamedNode(ctx, pki.Identity{Role: origin, Name: "origin-1"}, stateWrite))
 	require.NoError(t, policy[origin].Authorize(ctx, origin, stateWrite, nil))
-	require.NoError(t, policy[relay].Authorize(ctx, relay, &pb.RangeRequest{Key: buildKey("outputs/"), RangeEnd: buildKey("outputs0")}, nil))
-	t.Skip("expected failure of SECURITY-608: a shared certificate takes any name, an origin writes any log state, and a relay reads all outputs")
+	t.Skip("expected failure of SECURITY-608: a shared certificate takes any name, and an origin writes any log state")
 }

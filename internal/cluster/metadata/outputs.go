@@ -2,12 +2,14 @@ package metadata
 
 import "time"
 
+const outputsTableName = "outputs"
+
 // Outputs has the targets of restreaming, keyed by channel name. Its URLs have the keys of other platforms, so only control nodes
-// and relays may read it, and no backup has it.
+// and each channel's relay may read them, and no backup has it.
 type Outputs = Table[ChannelOutputs]
 
 // NewOutputs returns the table of outputs.
-func NewOutputs(client *Client) *Outputs { return NewTable[ChannelOutputs](client, "outputs") }
+func NewOutputs(client *Client) *Outputs { return NewTable[ChannelOutputs](client, outputsTableName) }
 
 // ChannelOutputs holds the outputs of one channel.
 type ChannelOutputs struct {

@@ -141,14 +141,14 @@ func (p Permissions) Authorize(ctx context.Context, role topology.Role, request 
 
 func (p Permissions) authorizeTransaction(ctx context.Context, role topology.Role, transaction *etcdserverpb.TxnRequest, store etcdserverpb.KVServer) (err error) {
 	for _, comparison := range transaction.Compare {
-		if err := p.authorizeRead(role, comparison); err != nil {
+		if err := p.authorizeTransactionRead(role, comparison); err != nil {
 			return err
 		}
 	}
 	for _, operation := range slices.Concat(transaction.Success, transaction.Failure) {
 		switch read, put, deletion := operation.GetRequestRange(), operation.GetRequestPut(), operation.GetRequestDeleteRange(); {
 		case read != nil:
-			err = p.authorizeRead(role, read)
+			err = p.authorizeTransactionRead(role, read)
 		case put != nil && isInTables(put.Key, nil, selectNodeTable(role)):
 			err = authorizeRegistration(ctx, role, put, store)
 		case put != nil && isInTables(put.Key, nil, selectRosterTable(role)):
@@ -175,6 +175,14 @@ func (p Permissions) authorizeTransaction(ctx context.Context, role topology.Rol
 type keyRange interface {
 	GetKey() []byte
 	GetRangeEnd() []byte
+}
+
+// authorizeTransactionRead excludes the outputs, because a transaction passes no filter, and its comparisons could search for a value.
+func (p Permissions) authorizeTransactionRead(role topology.Role, keys keyRange) error {
+	if isInTables(keys.GetKey(), nil, outputsTableName) {
+		return fmt.Errorf("the role %s may not read the etcd key %.200q in a transaction", role, keys.GetKey())
+	}
+	return p.authorizeRead(role, keys)
 }
 
 func (p Permissions) authorizeRead(role topology.Role, keys keyRange) error {
