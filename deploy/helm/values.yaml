@@ -27,7 +27,7 @@ routerService:
   type: LoadBalancer
   annotations: {}
 
-# Each role's Secret, RELEASE-ROLE, is mounted at /etc/vaselka/secrets. A role also takes these keys:
+# The Secrets RELEASE-ROLE and RELEASE-ROLE-ZONE are mounted at /etc/vaselka/secrets. A role also takes these keys:
 #   settings             its flags, such as {playback-key-file: /etc/vaselka/secrets/playback.keys}
 #   zones                the names of the zones that run it; by default all
 #   nodeSelector, tolerations, storageClass

@@ -136,6 +136,10 @@ func TestHelmChart(t *testing.T) {
 	i := installChart(t)
 	for name, running := range i.pods {
 		assert.Equal(t, strings.Split(name, "-")[2]+"1", running.Spec.NodeName, "%s runs in its zone", name)
+		directory := filepath.Join(i.directory, running.Metadata.UID+"secrets")
+		keyPaths, err := filepath.Glob(directory + "/node-*.key")
+		require.NoError(t, err)
+		assert.Equal(t, []string{directory + "/node-" + name + ".key"}, keyPaths)
 	}
 	harness.WaitUntil(t, "all nodes", func() bool { return strings.Count(harness.RunVaselka(t, "node", "list"), " up ") == podCount })
 	key := strings.TrimSpace(harness.RunVaselka(t, "channel", "create", "shop"))
@@ -156,6 +160,9 @@ func TestHelmChart(t *testing.T) {
 	i.waitForCue("deal-2")
 	require.False(t, host.HasExited())
 
+	// An earlier installation has the keys of a role's pods in the role's Secret.
+	harness.RunProgram(t, "bash", "-ec", `cd "$0"; kubectl delete secret live-relay live-relay-{a,b,c}
+		kubectl create secret generic live-relay --from-file="$(ls certificates/ca.crt certificates/node-live-relay-* | paste -sd,)"`, i.workingDirectory)
 	for name, running := range i.pods {
 		running.kill()
 		i.removePod(name)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -23,6 +24,11 @@ import (
 )
 
 type namedReference struct{ Name string }
+
+type secretReference struct {
+	Name     string
+	Optional bool
+}
 
 type probe struct{ HTTPGet struct{ Path, Port string } }
 
@@ -50,8 +56,11 @@ type pod struct {
 		SecurityContext struct{ RunAsUser int }
 		Containers      []container
 		Volumes         []struct {
-			Name                  string
-			Secret                struct{ SecretName string }
+			Name      string
+			Secret    struct{ SecretName string }
+			Projected struct {
+				Sources []struct{ Secret secretReference }
+			}
 			PersistentVolumeClaim struct{ ClaimName string }
 		}
 	}
@@ -144,11 +153,18 @@ func (k *kubelet) listMounts(p pod) []string {
 	for _, volume := range p.Spec.Volumes {
 		path := filepath.Join(k.directory, cmp.Or(volume.PersistentVolumeClaim.ClaimName, p.Metadata.UID+volume.Name))
 		require.NoError(k.t, os.MkdirAll(path, 0o755))
-		if paths[volume.Name] = path; volume.Secret.SecretName == "" {
+		files := map[string][]byte{}
+		if paths[volume.Name] = path; volume.Secret.SecretName != "" {
+			files = k.readSecret(volume.Secret.SecretName)
+		} else if len(volume.Projected.Sources) == 0 {
 			require.NoError(k.t, os.Chown(path, p.Spec.SecurityContext.RunAsUser, -1))
-			continue
 		}
-		for name, content := range k.readSecret(volume.Secret.SecretName) {
+		for _, source := range volume.Projected.Sources {
+			if statusCode, _ := k.api.sendRequest(http.MethodGet, namespacePath+"secrets/"+source.Secret.Name, ""); statusCode != http.StatusNotFound || !source.Secret.Optional {
+				maps.Copy(files, k.readSecret(source.Secret.Name))
+			}
+		}
+		for name, content := range files {
 			require.NoError(k.t, os.WriteFile(filepath.Join(path, name), content, 0o444))
 		}
 	}

@@ -121,7 +121,13 @@ spec:
             - {name: data, mountPath: /var/lib/vaselka}
             {{- end }}
       volumes:
-        - {name: secrets, secret: {secretName: {{ $.Release.Name }}-{{ $role }}, defaultMode: 288}}
+        - name: secrets
+          projected:
+            defaultMode: 288
+            sources:
+              - secret: {name: {{ $.Release.Name }}-{{ $role }}}
+              # This has the keys of the StatefulSet's pods. An earlier installation has them in the role's Secret.
+              - secret: {name: {{ $.Release.Name }}-{{ $role }}-{{ .name }}, optional: true}
         - {name: temporary, emptyDir: {}}
         {{- if $isPublic }}
         - {name: public, secret: {secretName: {{ quote $.Values.publicTLSSecret }}, defaultMode: 288}}
