@@ -15,10 +15,20 @@ A time of whole seconds is not given back, because it could stand for another, r
 
 **Tests.** `TestRepeatedRestoreNamesAndSparesChannelsWithALaterGrant` and `TestRecoveryKeepsAccessThatWasRevokedAndGrantedAgain`.
 
+## A mistaken restore restricted the next recovery
+
+A history that began with an older backup copied that backup's suspensions, privacy and revoked viewers as its own, so a recovery from the newer backup applied them.
+
+A restored channel now records what it has inherited, and the copy has that with the backup's time. A recovery from a strictly newer backup ignores it: each such restriction either precedes that backup, or is in a history
+whose copy the recovery reads itself. An operator who sets a value, even the same one, or revokes a viewer again, makes it the history's own. A control node of the previous release drops the record, which only restricts.
+
+Ignoring all inherited restrictions was rejected. After a recovery from the newer backup of a release without a copy, they are the only record for a recovery from an older one.
+
+The tests are `TestMistakenRestorePassesOnOnlyItsOwnRestrictions` and `TestRecoveryFromAnOlderBackupGetsTheInheritedRestrictions`.
+
 ## What remains
 
-- A history that began with an older backup copies that backup's restrictions as its own, so a recovery from a newer backup applies them (`TestKnownIssueMistakenRestoreRestrictsTheNextRecovery`).
-  A state would have to tell inherited restrictions from new ones, as it does for keys. That was not attempted. Deleting that history's objects in `v1/access/` avoids it.
+- A channel that the operator deletes in the mistaken history returns suspended.
 - A recovery names no channel for its revoked viewers.
 - Keys with the fifth release's times, and keys that four later revocations have displaced, are still dropped. That release's readmissions reach the copy only with the channel's next write.
 - Each revocation or readmission lists and copies all of its channel's revoked viewers. With 9,000, the independent test measured 2.56 and 2.61 s of CPU time for 50 revocations, against 0.63 s before the copy (one run).

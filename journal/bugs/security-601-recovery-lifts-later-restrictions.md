@@ -16,7 +16,7 @@ The recovery applies only restrictions, because an edge can write a `file://` st
 | Waiting for the store before a takedown succeeds | An outage of the store would leave every takedown pending. |
 | Failing a recovery whose store does not answer | Live shows need no store, and would all stay off the air until it returns. The restore waits 3 s, and reports the error. |
 | One object per channel | A recovery would read one for each channel, and a record of valid keys would show their hashes to edges. |
-| Copying revoked certificates | A revocation cannot be undone, so a forged entry would disconnect the recovered cluster for good. |
+| Copying revoked certificates | A revocation cannot be undone, so a forged entry would disconnect the recovered cluster for good. They are now [signed](security-601-recovery-undoes-certificate-revocations.md). |
 | Copying outputs | Every edge could read their keys. A backup omits them because it is no secret otherwise. |
 
 **Cost.** One PUT per change and control node, mostly of the same object, which nothing deletes. A recovery reads each object since its backup, 64 at a time; that was not measured with S3.
@@ -38,6 +38,6 @@ A second independent test found four more, which [a reconciled copy](../access-c
 | A restore that was repeated after the store's return restricted nothing, and no longer warned. | It skipped the channels that exist. | `TestRepeatedRestoreAppliesTheRestrictionsThatItCouldNotRead` |
 | A restart while the store hung lost the changes of 2 to 4 s. | They were only in memory until the store's timeout. | `TestRestartWhileTheStoreHangsLosesNoChangeOfAccess` |
 
-**Remains.** The last two rejected options. A change is lost if etcd is lost before the store has it, or before any control node is upgraded.
+**Remains.** A recovery drops the outputs. A change is lost if etcd is lost before the store has it, or before any control node is upgraded.
 
 **Tests.** `TestRecoveryKeepsTheRestrictionsThatFollowedItsBackup`, `TestRecoveryKeepsALaterTakedown` and `TestKnownIssueRecoveryWithoutTheStoreLiftsALaterSuspension`.

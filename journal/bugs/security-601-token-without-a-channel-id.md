@@ -21,8 +21,18 @@ A channel that is created with its archived ID is the same channel, so its token
 
 **Cost.** One key per deleted name for 31 days, and one read per creation. A backend that reuses names without `vaselka_channel` must add it.
 
-**Remains.** A name is forgotten after 31 days, by a recovery unless a channel has already taken it, and if a control node of an earlier release deletes the channel, or creates or changes its successor.
-That release writes no name, and drops the field. An independent test showed all three in a mixed cluster.
+## A recovery forgot the names
 
-**Tests.** `TestTokenWithoutAChannelIDPlaysNoLaterChannel`, `TestOnlyAnotherChannelsDeletionMarksANameAsReused`, `TestTokenWithoutAChannelIDMustFollowTheReleaseOfItsName`
+A backup now has them, and the [copy of access](../access-copy.md) has each channel's name. A recovery merges both. A channel that was created after the backup is lost, so its name counts as released at the recovery.
+Its successor thus needs `vaselka_channel` or a later `iat`, unless it is created with the archived ID.
+
+Taking every name for released at a recovery was rejected: it needs no data, but locks each backend without that claim out of all new channels.
+
+The names are written last, and read in pages. With 620,000, which are 31 days at 20,000 a day, and three control nodes on three busy cores, the channel existed after 3.7 s instead of 0.1, and the restore ended after 17.4 s.
+The backup had 65 MB, and took 8.5 s (one run). A channel that is created during those 14 s can miss its mark.
+
+**Remains.** A name is forgotten after 31 days (`TestKnownIssueReleasedNameIsForgottenAfterItsRetention`), and if a control node of an earlier release deletes the channel, or creates or changes its successor.
+That release writes no name, and drops the field. An independent test showed all three in a mixed cluster. A recovery forgets a name that was released after its backup if it cannot read the store, if that was over 7 days ago, or if the ID has taken another name since.
+
+**Tests.** `TestRecoveryKeepsAReleasedName`, `TestRecoveryReleasesTheNamesThatFollowedItsBackup`, `TestTokenWithoutAChannelIDPlaysNoLaterChannel`, `TestOnlyAnotherChannelsDeletionMarksANameAsReused`, `TestTokenWithoutAChannelIDMustFollowTheReleaseOfItsName`
 and `TestTokenThatPrecedesTheCatalogDoesNotPlayAReusedName`.

@@ -4,16 +4,31 @@
 
 **Symptom.** 1,000 [reports](../cdn-audience.md) of one client through nginx counted as 1,000 viewers.
 
-**Why an edge cannot fix it.** A cache answers every other request of a player, so a report is all that an edge sees of it. 1,000 anonymous players behind one carrier's address and one client that imitates their reports
+**Why an edge cannot prevent it.** A cache answers every other request of a player, so a report is all that an edge sees of it. 1,000 anonymous players behind one carrier's address and one client that imitates their reports
 send an edge the same requests. Any rule that discounts the second discounts the first.
+
+**The bound.** The cache names its viewer's `IP:PORT` in `Vaselka-Viewer-Address`. A report is active until its lease ends, and for at least the viewing time that it claims. Per channel, an edge counts 8 active reports of a connection,
+and 1,024 of an address or IPv6 /64. It serves the others without counting them. Before, only the rate of requests limited a client.
+
+| 1,000 reports through the guide's recipes | Viewers |
+|---|--:|
+| nginx, before | 1,000 |
+| nginx or Varnish, one connection | 8 |
+| Varnish in front of nginx, five connections | 40 |
+
+A wrong limit would undercount real viewers, and the count decides bills, and which shows an overloaded origin keeps. So a private address, which is usually a load balancer's, has none, and an inner tier keeps the field of a request that has the secret.
+An HTTP proxy with a public address in front of the cache must pass on its client's address.
 
 | Rejected, by reasoning | Why |
 |---|---|
-| A limit per forwarded address | It undercounts a carrier's NAT, and the count decides which shows an overloaded origin keeps. |
-| A limit per client connection, which the cache would name | It stops that script, but not one that connects for each report: a lease lasts a minute without its connection. |
+| The last address of `X-Forwarded-For` | Behind a tiered CDN, that is a cache's. |
+| A low limit per address | It undercounts a carrier's NAT. |
 | A signed ticket from the router in each report | The router gives one to every request for `index.m3u8`. Any edge may get any report, so none can tell that a ticket was used. |
 | Counting only viewers with a `viewer_id` | Those are never sent to a CDN. |
 
+**Cost.** Two map entries per active report, for at most 262,144 of a channel. Over about 900 real viewers of one channel behind one address, at one edge, are undercounted (calculated).
+
+**Remains.** A client that connects for each report counts as up to 1,024 viewers per address and edge, as one with that many connections does at an edge. A CDN that does not set the field has no bound, and no vendor's recipe was written for it.
 Only the CDN's own logs have what each client has downloaded.
 
-**Test.** `TestKnownIssueForgedReportsCountAsViewers`.
+**Tests.** `TestReportsOfOneConnectionCountAsFewViewers`, `TestForgedReportsAreBoundedPerConnectionAndAddress`, `TestPlayersBehindOneAddressAreAllAdmitted` and `TestKnownIssueForgedReportsCountAsViewers`.
