@@ -150,7 +150,8 @@ func (r *Recording) addSegments(ctx context.Context, segments []*Segment, source
 			return false, err
 		}
 	}
-	return len(added) > 0, nil
+	_, err := r.markSkippedTimelines(ctx)
+	return len(added) > 0, err
 }
 
 // addSegment appends a segment that the recording needs, or has it replace a missing or shorter one. An expired recording

@@ -68,7 +68,7 @@ func (a *Archive) readRootCopy(ctx context.Context, id RecordingID) (*Recording,
 	return recording, nil
 }
 
-// CopyEarlierRoots gives a copy to each root that an earlier release has ended. It continues where the last call in this store has stopped.
+// CopyEarlierRoots gives a copy to each root that an earlier release has ended, and marks the timelines that it has skipped. It continues where the last call in this store has stopped.
 func (a *Archive) CopyEarlierRoots(ctx context.Context) error {
 	data, _, err := a.store.Get(ctx, copiedChannelKey)
 	if err != nil && !errors.Is(err, ErrNotFound) {
@@ -101,6 +101,9 @@ func (a *Archive) CopyEarlierRoots(ctx context.Context) error {
 // copyChannelRoots replaces no copy, because a concurrent change of its root may have written a later one.
 func (a *Archive) copyChannelRoots(ctx context.Context, channelID uint64) error {
 	for recording, err := range a.ListRecordings(ctx, channelID, nil) {
+		if err == nil && recording.damagedRoot == nil {
+			recording, err = recording.storeSkippedTimelines(ctx)
+		}
 		if err == nil && recording.IsEnded && recording.damagedRoot == nil {
 			_, err = a.store.CompareAndSwap(ctx, recording.selectRootCopyKey(), "", encodeObject(recording.visitFields))
 		}

@@ -135,7 +135,7 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 			}
 			if writer.previous == nil {
 				writer.appendHead(recording, segment, listed.isFinal)
-			} else if isRenumbered && segment.FollowsOmission {
+			} else if isRenumbered && (segment.FollowsOmission || recording.SkipsTimeline(writer.previous, segment)) {
 				mark := *writer.previous
 				mark.Date, mark.Extents = mark.GetEndDate(), nil
 				writer.appendSegment(&mark)
