@@ -148,6 +148,7 @@ func (s *Segment) visitFields(f *codec.Fields, formats []*Format) {
 	codec.List(f, 14, &s.Captions, (*media.Caption).VisitFields)
 	f.Bool(20, &s.IsReplaceable)
 	codec.List(f, 21, &s.shorterCopies, (*shorterCopy).visitFields)
+	f.Bool(22, &s.isAbsence)
 	switch {
 	case !f.IsDecoding():
 	case formatIndex >= len(formats):

@@ -51,6 +51,8 @@ type Segment struct {
 	// IsReplaceable reports that the segment was cut short, so that a longer one can replace it, or that it has replaced another.
 	IsReplaceable bool
 
+	// isAbsence reports that the broadcast had a gap there. Without recorded rungs, every segment lacks Extents.
+	isAbsence bool
 	// shorterCopies describes the segments with media that this one has replaced.
 	shorterCopies []shorterCopy
 	// firstIndex and recordCount give the range of media.Header.Index. recordCount is 0 if not even the headers were delivered.

@@ -64,7 +64,7 @@ func (s SourceSegment) buildSegment() *Segment {
 	first := s.Records[0]
 	segment := &Segment{
 		Timeline: first.Timeline, Sequence: first.Sequence, DiscontinuityCount: first.DiscontinuityCount, Date: first.CaptureDate,
-		MediaTime: first.MediaTime, IsMissing: s.IsMediaLost, firstIndex: first.Index, recordCount: uint64(len(s.Records)),
+		MediaTime: first.MediaTime, IsMissing: s.IsMediaLost, firstIndex: first.Index, recordCount: uint64(len(s.Records)), isAbsence: first.Kind == media.KindGap,
 		Format: &Format{InitID: first.InitID, Ladder: first.Ladder, InitSections: first.InitSections}, Captions: media.ListDisplayedCaptions(s.Records...),
 	}
 	for _, record := range s.Records {
