@@ -52,3 +52,13 @@ func (u Usage) deductTime(repeated time.Duration) Usage {
 	u.ReportedViewerSeconds, u.OnTimeViewerSeconds = share*u.ReportedViewerSeconds, share*u.OnTimeViewerSeconds
 	return u
 }
+
+// GetReachedDate returns EndDate, or while a backlog catches up with the dates of its gaps, the end of that backlog.
+func (r *Recording) GetReachedDate() time.Time {
+	last := r.getLastSegment()
+	if last == nil || last.isAbsence || r.IsEnded ||
+		!slices.ContainsFunc(r.root.segments, func(segment *Segment) bool { return segment.isAbsence && r.EndDate.Sub(segment.GetEndDate()) < time.Millisecond }) {
+		return r.EndDate
+	}
+	return last.GetEndDate()
+}

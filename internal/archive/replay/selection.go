@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -72,8 +73,32 @@ func findRange(ctx context.Context, recording *archive.Recording, startDate, end
 			return segmentRange{}, err
 		}
 	}
-	firstNumber, err = findKeyframeSegment(ctx, recording, firstNumber)
-	return segmentRange{firstNumber, endNumber, recording.IsEnded || !endDate.IsZero() && !recording.EndDate.Before(endDate)}, err
+	firstNumber, err = findRangeStart(ctx, recording, firstNumber, endNumber, startDate)
+	return segmentRange{firstNumber, endNumber, recording.IsEnded || !endDate.IsZero() && !recording.GetReachedDate().Before(endDate)}, err
+}
+
+// findRangeStart returns the keyframe segment at which the range from startDate starts. It skips the gaps of a host's stall if the
+// backlog that follows them has their dates too.
+func findRangeStart(ctx context.Context, recording *archive.Recording, firstNumber, endNumber uint64, startDate time.Time) (uint64, error) {
+	// minRepeatedTime exceeds the overlap of a gap with a host that was absent, not late.
+	const minRepeatedTime = time.Second
+	var gapEndDate time.Time
+	for segment, err := range recording.Segments(ctx, firstNumber, endNumber) {
+		if err != nil {
+			return 0, err
+		} else if segment.IsMissing || startDate.IsZero() {
+			break
+		}
+		if endDate := segment.GetEndDate(); !hasMedia(segment) {
+			gapEndDate = slices.MaxFunc([]time.Time{gapEndDate, endDate}, time.Time.Compare)
+		} else if endDate.After(startDate) {
+			if !segment.Date.After(startDate) || gapEndDate.Sub(segment.Date) > minRepeatedTime {
+				firstNumber = segment.Number
+			}
+			break
+		}
+	}
+	return findKeyframeSegment(ctx, recording, firstNumber)
 }
 
 // findStableEnd ends a range with its first segment that has media up to endDate. Dates have jitter, so a segment that is recorded
@@ -180,7 +205,7 @@ func (s *Service) waitForRecording(
 	ctx context.Context, recording *archive.Recording, request *request, findDate func(*archive.Recording) (time.Time, error),
 ) (*archive.Recording, error) {
 	date, err := findDate(recording)
-	if err != nil || recording.IsEnded || !recording.EndDate.Before(date) {
+	if err != nil || recording.IsEnded || !recording.GetReachedDate().Before(date) {
 		return recording, err
 	}
 	// At an edge, a request that waits takes one of its worker's loads. Clients that come from a router have waited there.
@@ -190,9 +215,9 @@ func (s *Service) waitForRecording(
 		slot, release = s.waitingSlots.Admit(request.Client)
 		defer release()
 	}
-	for deadline := time.Now().Add(maxRecordingDelay); err == nil && !recording.IsEnded && recording.EndDate.Before(date); {
-		if remaining := date.Sub(recording.EndDate); slot.Err() != nil || remaining > maxRecordingDelay || time.Now().After(deadline) {
-			message := "the recording does not reach " + formatDate(date) + " yet: it ends at " + formatDate(recording.EndDate)
+	for deadline := time.Now().Add(maxRecordingDelay); err == nil && !recording.IsEnded && recording.GetReachedDate().Before(date); {
+		if remaining := date.Sub(recording.GetReachedDate()); slot.Err() != nil || remaining > maxRecordingDelay || time.Now().After(deadline) {
+			message := "the recording does not reach " + formatDate(date) + " yet: it ends at " + formatDate(recording.GetReachedDate())
 			retrySeconds := int(min(remaining, maxClipDuration).Seconds()) + 1
 			return nil, refusal{frontend.NewError(http.StatusConflict, message, httpserver.Field{Name: "Retry-After", Value: strconv.Itoa(retrySeconds)})}
 		}

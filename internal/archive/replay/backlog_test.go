@@ -1,0 +1,51 @@
+package replay
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newStalledLog has segments 0 to 2, the gaps 3 to 17 of a stall, and from number 18 on a backlog whose dates start at 5 s.
+func newStalledLog(t *testing.T, backlogCount int) *testLog {
+	log := newTestLog(t)
+	log.appendSegments(3, true)
+	for range 15 {
+		log.appendGap()
+	}
+	log.next.CaptureDate = testStartDate.Add(5 * time.Second)
+	log.appendSegments(backlogCount, true)
+	return log
+}
+
+func formatRangeQuery(startSeconds, endSeconds float64) string {
+	return "?start_date=" + formatOffsetDate(startSeconds) + "&end_date=" + formatOffsetDate(endSeconds)
+}
+
+func TestRangeWithinAStallStartsAtItsBacklog(t *testing.T) {
+	log := newStalledLog(t, 20)
+	log.appendEnd()
+	f := startFixture(t, "", log)
+	for _, testCase := range []struct {
+		startSeconds, endSeconds, expectedStartSeconds float64
+		expectedNames                                  []string
+	}{
+		{8.5, 10.5, 8, []string{"72p/21.m4s", "72p/22.m4s", "72p/23.m4s"}},
+		{17.5, 18.5, 17, []string{"72p/30.m4s", "72p/31.m4s"}},
+		{3.5, 6.5, 5, []string{"72p/18.m4s", "72p/19.m4s"}},
+		{2.5, 4.5, 2, []string{"72p/2.m4s", "72p/gap-3.m4s", "72p/gap-4.m4s"}},
+	} {
+		query := formatRangeQuery(testCase.startSeconds, testCase.endSeconds)
+		require.Equal(t, testCase.expectedNames, listMediaNames(f.fetchBody("72p.m3u8?keep_numbers=1&" + query[1:]))[1:])
+		require.Equal(t, formatOffsetDate(testCase.expectedStartSeconds), f.fetchRange("clip.mp4"+query, "").header.Get("Vaselka-Start-Date"))
+	}
+}
+
+func TestRangeIsNotFinalUntilTheBacklogReachesItsEnd(t *testing.T) {
+	f, query := startFixture(t, "", newStalledLog(t, 2)), formatRangeQuery(5.5, 17.5)
+	require.Equal(t, http.StatusConflict, f.fetchRange("clip.mp4"+query, "").status)
+	require.NotContains(t, f.fetchBody("72p.m3u8"+query), "#EXT-X-ENDLIST")
+	require.Contains(t, f.fetchBody("72p.m3u8"+formatRangeQuery(5.5, 6.5)), "#EXT-X-ENDLIST")
+}
