@@ -24,8 +24,26 @@ the first record that would show the writer's timeline. With the fix, the same c
 **Cost.** For that time, the first region's parts get 503 after a second loss, as in `e70ce452`. An archiver of that release which stays subscribed through both losses, or which returns within the window
 after an absence of over 10 minutes, can still join the timelines. The first also happens with that release's origins.
 
-That remains open, and ends with the archivers' upgrade. Such an archiver decides from its own window, which can hold the first timeline from before either loss, so no filter at an origin reaches it. Its recording has
-no `PreviousEnd` from which an upgraded node could find the hole later. The second case would need the filter for good, which is the original bug. The expected failure shows only that case's window, without the old binary.
+Such an archiver decides from its own window, which can hold the first timeline from before either loss, so no filter at an origin reaches it. The second case would need the filter for good, which is the original bug.
+
+**Marking the hole afterwards.** It was wrongly assumed that such a recording shows nothing, because it has no `PreviousEnd`. But each lost timeline skips its reserve of 173,600 sequence numbers, so a step of over 260,000
+between two adjacent segments has passed a whole timeline. Unless a `PreviousEnd` proves that timeline empty, an edge marks the join in a final playlist. An upgraded archiver counts it at its next upload, or when it copies
+the earlier roots. A recording with a smaller span reads no page for that.
+
+With separate processes, two archivers of `e70ce452` were paused through both losses, and 18 listed parts were lost. One run each:
+
+| Other nodes | Gaps in the playlist | `missing_segment_count` | That count 68 s after the archivers' upgrade |
+|---|---|---|---|
+| Before | 0 | 0 | 0 |
+| After | 1 | 0 | 1 |
+
+Rejected, on paper: marking every join that has no proof would add a gap to each earlier recording that has lost a timeline, whether or not anything is missing.
 
 **Tests.** `TestFirstTimelineIsServedAfterASecondRegionIsLost` in the simulation. `TestWriterServesNothingFromBeforeATimelineThatItLacks` asserted the removal itself. Two tests replace it, with what that
 protected: `TestWriterProvesNoEndAcrossATimelineThatItLacks`, and the archive's `TestTimelineThatAWindowSkipsIsMarkedAndFilled`. `origin_timelines_test.go` in `internal/archive/archiver` has the regression.
+`TestTimelineThatTheFifthReleaseHasSkippedIsMarked` has the later mark.
+
+## What remains
+
+The mark has no number, so a playlist that grows, or was opened while it grew, cannot list it. The count waits for the archivers' upgrade. For two days after a recovery the reserve is 4,800, and the step shows nothing.
+The expected failure shows only the window that such an archiver gets, without the old binary.

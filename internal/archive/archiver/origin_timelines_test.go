@@ -73,7 +73,7 @@ func TestSpooledSegmentNamesNoPredecessorAcrossASkippedTimeline(t *testing.T) {
 	}
 }
 
-// The fifth release takes a window's previous record for the predecessor, and marks no gap if the recording ends with that.
+// The fifth release takes a window's previous record for the predecessor, and reserves no number for a gap if the recording ends with that.
 func TestKnownIssueReturningArchiverOfTheFifthReleaseGetsAWindowThatSkipsATimeline(t *testing.T) {
 	runClusterWithOrigin(t, func(c *testCluster, origin *testOrigin) {
 		origin.startProcess(origin.files, 1<<30)
