@@ -16,11 +16,12 @@ func (r *Recording) measureRepeatedTime(ctx context.Context, added *Segment, sta
 	endDate := added.GetEndDate()
 	var all, withParts []*Segment
 	for stored, err := range r.selectSegments(ctx, func(s span) bool { return s.endDate.After(startDate) && s.startDate.Before(endDate) }) {
-		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) { // A lost page must not stop the recording.
+		switch {
+		case errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound): // A lost page must not stop the recording.
 			return 0, nil
-		} else if err != nil {
+		case err != nil:
 			return 0, err
-		} else if stored.isPlaceholder() || stored.Sequence == added.Sequence {
+		case stored.isPlaceholder() || stored.Sequence == added.Sequence:
 			continue
 		}
 		if all = append(all, stored); !stored.isAbsence && !added.isAbsence {
@@ -55,9 +56,11 @@ func (u Usage) deductTime(repeated time.Duration) Usage {
 
 // GetReachedDate returns EndDate, or while a backlog catches up with the dates of its gaps, the end of that backlog.
 func (r *Recording) GetReachedDate() time.Time {
+	isNewestAbsence := func(segment *Segment) bool {
+		return segment.isAbsence && r.EndDate.Sub(segment.GetEndDate()) < time.Millisecond
+	}
 	last := r.getLastSegment()
-	if last == nil || last.isAbsence || r.IsEnded ||
-		!slices.ContainsFunc(r.root.segments, func(segment *Segment) bool { return segment.isAbsence && r.EndDate.Sub(segment.GetEndDate()) < time.Millisecond }) {
+	if last == nil || last.isAbsence || r.IsEnded || !slices.ContainsFunc(r.root.segments, isNewestAbsence) {
 		return r.EndDate
 	}
 	return last.GetEndDate()
