@@ -86,9 +86,10 @@ func measureHomeShare(t *testing.T, link scenario.NodeLink, channelCount int) (s
 	return share, true
 }
 
+//ci:extended the parts must arrive in time
 //ci:cores 4
-func TestKnownIssueFarViewersStopAShowInItsOwnRegion(t *testing.T) {
+func TestFarViewersStopNoShowInItsOwnRegion(t *testing.T) {
 	if share, isMeasured := measureHomeShare(t, scenario.NodeLink{RoundTrip: 80 * time.Millisecond, Mbps: 3, MaxQueueDelay: 900 * time.Millisecond}, 8); isMeasured {
-		harness.ExpectKnownIssue(t, "HANG-610", harness.DescribeViolation(share <= 0.85, "%.0f%% of the parts were in time", 100*share))
+		require.Greater(t, share, 0.85)
 	}
 }

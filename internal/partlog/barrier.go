@@ -153,7 +153,7 @@ func (w *Writer) answerBarriers() {
 	confirmedRound := w.selectQuorumValue(func(f *follower) uint64 { return f.confirmed.Round })
 	confirmedAt := w.selectQuorumValue(func(f *follower) uint64 { return uint64(f.confirmed.SentAt) })
 	leaseEnd := w.findLeaseEnd()
-	w.confirmedAt = max(w.confirmedAt, min(time.Duration(confirmedAt), leaseEnd))
+	w.confirmedAt = max(w.confirmedAt, min(time.Duration(confirmedAt), w.node.allowForLateGrants(leaseEnd)))
 	if w.node.readClock() >= leaseEnd {
 		return
 	}

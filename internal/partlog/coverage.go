@@ -31,7 +31,7 @@ func (w *Writer) updateCoverage() (isCovered bool) {
 		}
 	}
 	coveredAt := time.Duration(w.selectQuorumValue(func(f *follower) uint64 { return uint64(f.coveredAt) }))
-	w.idleAt = max(w.idleAt, min(coveredAt, w.findLeaseEnd()))
+	w.idleAt = max(w.idleAt, min(coveredAt, n.allowForLateGrants(w.findLeaseEnd())))
 	return isCovered
 }
 

@@ -67,7 +67,8 @@ func (c *channel) reportReferral() {
 
 func (w *Writer) handleReferral() {
 	// A writer without a record or a quorum passes no barrier, and one without CPU time passes them late, however well it is connected.
-	if w.updateCoverage(); w.lastCommitted == nil || w.probeStatus() != StatusOK || w.lacksCPU() {
+	// A queue in the region's egress would delay a successor's results too.
+	if w.updateCoverage(); w.lastCommitted == nil || w.probeStatus() != StatusOK || w.lacksCPU() || w.node.isEgressCongested() {
 		return
 	}
 	now := w.node.readClock()
@@ -103,7 +104,8 @@ func (w *Writer) findSuccessor() *follower {
 		return w.selectFollower(func(p *peer) bool { return p.health <= HealthDegraded })
 	case w.followers[0].isLost, n.IsDiskBlocked(), w.isWaitingForOwnDisk(), isUnreachable && n.measureSilence(max(w.barrierAt, w.openedAt)) > barrierTimeout:
 		return w.selectFollower(func(p *peer) bool { return p.health == HealthGood })
-	case isUnreachable && w.referrals.firstAt > w.referralsIgnoredUntil && now-n.unreachableAt <= barrierTimeout, n.isolation.hasLasted(failureTimeout, now) && n.calculateEligibleShare(0) >= 0.5:
+	case isUnreachable && w.referrals.firstAt > w.referralsIgnoredUntil && now-n.unreachableAt <= barrierTimeout,
+		n.isolation.hasLasted(failureTimeout, now) && n.calculateEligibleShare(0) >= 0.5 && !n.isEgressCongested():
 		return w.selectFollower(func(p *peer) bool { return p.health == HealthGood && p.isEligibleWriter })
 	}
 	return nil

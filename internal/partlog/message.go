@@ -81,7 +81,7 @@ const (
 	TypePlaylistReply
 
 	// TypeRegionLeaseRequest asks an arbiter in another region for a grant if its Status is StatusOK, and otherwise only for a reply.
-	// TypeRegionLeaseGrant echoes Status and Probe for the process TargetBootID. Its Index is the highest revoked epoch. Neither has a Key.
+	// TypeRegionLeaseGrant echoes Status and Probe for the process TargetBootID. Its Index is the highest revoked epoch. Both have a GrantExtension, and no Key.
 	TypeRegionLeaseRequest
 	TypeRegionLeaseGrant
 	// TypeFenceRequest asks the arbiter TargetBootID whether it hears Members, and if not to revoke the first one's epochs up to Index.
@@ -180,7 +180,10 @@ type Message struct {
 	Members            []Member
 	// ReplyAddress is the sender's peer address, in TypePing. A node that has started without etcd knows no other.
 	ReplyAddress string
-	GrantAge     time.Duration
+	// GrantAge is negative during a grant's extension.
+	GrantAge time.Duration
+	// GrantExtension is the time by which the writer asks for a grant to be postdated, or by which the arbiter has postdated it.
+	GrantExtension time.Duration
 	// GrantRequestedAt is the time on the writer's clock at which it requested that grant, or 0.
 	GrantRequestedAt time.Duration
 	// IsRegionUnfit reports, in TypeRegionLeaseGrant and TypeHandover, that the sender's region cannot carry a show. In
@@ -238,6 +241,7 @@ func (m *Message) visitFields(f *codec.Fields) {
 	f.Bool(35, &m.HasOwnRecords)
 	f.Duration(45, &m.MemberClock, time.Microsecond)
 	codec.Int(f, 46, &m.GrantRequestedAt)
+	f.Duration(53, &m.GrantExtension, time.Millisecond)
 	codec.Text(f, 60, &m.Reason)
 	f.Bool(61, &m.IsWriterDisconnected)
 	f.Bool(62, &m.IsRepairComplete)

@@ -21,7 +21,7 @@ type regionGrants struct {
 }
 
 type regionGrant struct {
-	// requestedAt is on the clock of the process bootID.
+	// requestedAt is on the clock of the process bootID. grantedAt is postdated by the grant's extension.
 	bootID                 uint64
 	requestedAt, grantedAt time.Duration
 }
@@ -33,11 +33,14 @@ type epochRevocation struct {
 }
 
 func (n *Node) handleRegionLeaseRequest(request *Message) {
-	if request.Status == StatusOK {
-		n.regionGrants.lastGrants[request.Sender.Name] = regionGrant{request.Sender.BootID, request.Probe.SentAt, n.readClock()}
+	var extension time.Duration
+	if grants := n.regionGrants.lastGrants; request.Status == StatusOK {
+		extension = min(max(request.GrantExtension, 0), maxGrantExtension)
+		grantedAt := max(grants[request.Sender.Name].grantedAt, n.readClock()+calculateFenceDelay(extension))
+		grants[request.Sender.Name] = regionGrant{request.Sender.BootID, request.Probe.SentAt, grantedAt}
 	}
 	n.reply(request, &Message{
-		Type: TypeRegionLeaseGrant, Status: request.Status, Probe: request.Probe, TargetBootID: request.Sender.BootID,
+		Type: TypeRegionLeaseGrant, Status: request.Status, Probe: request.Probe, TargetBootID: request.Sender.BootID, GrantExtension: extension,
 		Index: n.regionGrants.revocations[request.Sender].epoch, IsRegionUnfit: n.refusesDistantChannels(),
 	})
 }
@@ -48,8 +51,8 @@ func (n *Node) handleFenceRequest(request *Message) {
 		heardAt = max(heardAt, g.lastGrants[member.Name].grantedAt)
 	}
 	revocation, isSilent := g.revocations[writer], n.measureSilence(heardAt) >= regionSilenceTimeout
-	if request.TargetBootID != n.self.BootID { // The arbiter ended before this process started.
-		revocation = epochRevocation{epoch: request.Index, grantedAt: clockOffset}
+	if request.TargetBootID != n.self.BootID { // The arbiter ended before this process started, perhaps just after an extended grant.
+		revocation = epochRevocation{epoch: request.Index, grantedAt: clockOffset + calculateFenceDelay(maxGrantExtension)}
 	} else if isSilent && request.Index > revocation.epoch {
 		grant := g.lastGrants[writer.Name]
 		revocation = epochRevocation{epoch: request.Index, grantedAt: max(grant.grantedAt, clockOffset)}

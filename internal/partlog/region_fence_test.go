@@ -40,6 +40,24 @@ func TestFenceWaitsForFormerWritersUnlessAGrantFollowsTheProposal(t *testing.T) 
 	}
 }
 
+// The earlier process may have granted the longest extension just before it ended.
+func TestFenceOutlastsTheGrantsOfARestartedArbiter(t *testing.T) {
+	environment := new(loopbackEnvironment)
+	n := buildRegionalNode(environment)
+	earlier := Member{Name: n.self.Name, BootID: n.self.BootID + 1}
+	c := n.channel("channel")
+	c.observeState(State{Membership: Membership{
+		Generation: 2, Members: []Member{{Name: "origin-7", BootID: 2}}, RegionLease: RegionLease{Epoch: 1, Arbiters: []Member{earlier}},
+	}}, 1)
+	fence := &takeover{channel: c, node: n}
+	n.handleFenceRequest(&Message{Sender: n.self, TargetBootID: earlier.BootID, Members: c.state.Members, Index: 1})
+	fence.handleFenceReply(environment.lastMessage)
+	environment.advance(n, regionLeaseDuration+maxGrantExtension-environment.Uptime())
+	assert.False(t, fence.isRegionLeaseExpired())
+	environment.advance(n, regionLeaseDuration+TickInterval)
+	assert.True(t, fence.isRegionLeaseExpired())
+}
+
 // loopbackEnvironment keeps the last message that the node has sent.
 type loopbackEnvironment struct {
 	manualEnvironment

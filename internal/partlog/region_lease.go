@@ -20,6 +20,13 @@ const (
 	regionCandidateCount = 3
 	// regionSilenceTimeout is suspicionTimeout between regions. It covers the retransmission of one segment.
 	regionSilenceTimeout = 600 * time.Millisecond
+	// A writer asks for extended grants if even its fastest arbiter's round trip reaches minExtendedRoundTrip, or would if its recent growth
+	// recurred. That is a queue in the region's egress. See journal/bugs/hang-610-far-viewers-stop-the-home-region.md.
+	minExtendedRoundTrip = 500 * time.Millisecond
+	// An extension of extensionRoundTripCount round trips outlasts the grant's own way, a retransmission, and further growth.
+	extensionRoundTripCount = 3
+	// maxBaseRoundTripGrowth applies per reply, so a longer route is the base after some 20 s.
+	maxBaseRoundTripGrowth = time.Millisecond
 	// arbiterExitTimeout keeps the arbiters of a region through a short partition, after which they answer sooner than they register.
 	arbiterExitTimeout = 2 * HoldDownPeriod
 	// arbiterRankingKey gives all origins the same candidates, so a takeover already has connections to a lost writer's arbiters.
@@ -41,10 +48,11 @@ type regionArbiter struct {
 	health Health
 	// isRegionUnfit is the arbiter's verdict on its own region.
 	isRegionUnfit bool
-	// grantedAt is when the newest granted request was sent, and answeredAt when the last reply arrived.
+	// grantedAt is when the newest granted request was sent, plus its extension, and answeredAt when the last reply arrived.
 	grantedAt, answeredAt time.Duration
-	roundTrip             time.Duration
-	revokedEpoch          uint64
+	// baseRoundTrip is the recent minimum of roundTrip.
+	roundTrip, baseRoundTrip time.Duration
+	revokedEpoch             uint64
 	// reversedSince is the first of the consecutive replies that had IsReversed, or 0.
 	reversedSince time.Duration
 }
@@ -59,6 +67,8 @@ type regionLeases struct {
 	// answeredAt is the arrival of the last reply from another region, or 0.
 	answeredAt  time.Duration
 	requestedAt time.Duration
+	// newestRequestAt is when the newest request with a reply was sent. extension follows from the round trip of its first reply.
+	newestRequestAt, extension time.Duration
 }
 
 // leaseProposal is a writer's change of its RegionLease. etcd may apply it at any time while the state has revision.
@@ -124,7 +134,7 @@ func (n *Node) updateRegionArbiters() {
 }
 
 func (n *Node) isSilentArbiter(a *regionArbiter) bool {
-	return a.answeredAt == 0 || n.measureSilence(a.answeredAt) > regionSilenceTimeout
+	return a.answeredAt == 0 || n.measureSilence(max(a.answeredAt, a.grantedAt)) > regionSilenceTimeout
 }
 
 func (n *Node) isUsableArbiter(a *regionArbiter) bool {
@@ -137,8 +147,11 @@ func (n *Node) requestRegionLeases() {
 	if silence := n.readClock() - n.regionLeases.answeredAt; silence > suspicionTimeout && silence < ProgressTimeout {
 		n.environment.RequestStateConfirmation() // An answer shows that this region is not the one that is cut off.
 	}
+	if n.readClock()-n.regionLeases.answeredAt > regionSilenceTimeout {
+		n.regionLeases.extension = 0 // It would delay the fence of a region that only sends.
+	}
 	for _, a := range n.regionLeases.arbiters {
-		request := &Message{Type: TypeRegionLeaseRequest, Probe: Probe{SentAt: n.readClock()}}
+		request := &Message{Type: TypeRegionLeaseRequest, Probe: Probe{SentAt: n.regionLeases.requestedAt}, GrantExtension: n.regionLeases.extension}
 		if n.isSilentArbiter(a) {
 			request.Status = StatusRefused
 		}
@@ -159,8 +172,33 @@ func (n *Node) handleRegionLeaseGrant(message *Message) {
 	n.regionLeases.answeredAt, a.isRegionUnfit = now, message.IsRegionUnfit
 	a.health, a.answeredAt, a.roundTrip, a.revokedEpoch = message.Health, now, now-message.Probe.SentAt, max(a.revokedEpoch, message.Index)
 	if message.Status == StatusOK {
-		a.grantedAt = max(a.grantedAt, message.Probe.SentAt)
+		a.grantedAt = max(a.grantedAt, message.Probe.SentAt+message.GrantExtension)
 	}
+	n.updateGrantExtension(a, message.Probe.SentAt)
+}
+
+// updateGrantExtension takes the reply to a request of requestedAt. One slow link or arbiter causes no extension, nor does a pause of this node.
+func (n *Node) updateGrantExtension(a *regionArbiter, requestedAt time.Duration) {
+	l := &n.regionLeases
+	a.baseRoundTrip = min(cmp.Or(a.baseRoundTrip, a.roundTrip)+maxBaseRoundTripGrowth, a.roundTrip)
+	if requestedAt <= l.newestRequestAt {
+		return
+	}
+	l.newestRequestAt, l.extension = requestedAt, 0
+	if roundTrip := n.measureSilence(requestedAt); 2*roundTrip-a.baseRoundTrip >= minExtendedRoundTrip {
+		l.extension = min(extensionRoundTripCount*roundTrip, maxGrantExtension)
+	}
+}
+
+// isEgressCongested reports whether extended grants are requested or in force.
+func (n *Node) isEgressCongested() bool {
+	return n.regionLeases.extension > 0 || slices.ContainsFunc(n.regionLeases.arbiters, func(a *regionArbiter) bool { return a.grantedAt > n.readClock() })
+}
+
+// allowForLateGrants returns the time from which a lease that ends at leaseEnd makes its writer count as stalled. While extended grants are
+// on their way, a successor would wait for them too, and for etcd behind the same queue.
+func (n *Node) allowForLateGrants(leaseEnd time.Duration) time.Duration {
+	return leaseEnd + n.regionLeases.extension
 }
 
 // findRegionLeaseEnd returns the time from which the writer may neither commit nor pass a barrier. A takeover revokes whichever lease
@@ -304,7 +342,8 @@ func (w *Writer) maintainRegionLease() {
 // isRegionCutOff reports whether the other regions and etcd have become silent together.
 func (n *Node) isRegionCutOff() bool {
 	answeredAt := n.regionLeases.answeredAt
-	return answeredAt != 0 && n.measureSilence(answeredAt) > regionSilenceTimeout && n.stateConfirmedAt <= answeredAt+suspicionTimeout
+	return answeredAt != 0 && n.measureSilence(answeredAt) > regionSilenceTimeout && n.stateConfirmedAt <= answeredAt+suspicionTimeout &&
+		!slices.ContainsFunc(n.regionLeases.arbiters, func(a *regionArbiter) bool { return !n.isSilentArbiter(a) })
 }
 
 // describeCutOff returns the error of an Acquire while isRegionCutOff. It is certain once an election would have ended, or if two regions

@@ -2,7 +2,7 @@ package partlog
 
 import "time"
 
-// Safety depends on these four. They assume that monotonic clocks differ in rate by less than a quarter.
+// Safety depends on these five. They assume that monotonic clocks differ in rate by less than a quarter.
 const (
 	// leaseDuration is how long a writer continues after it has lost both etcd and one of its members, and
 	// arbitratedLeaseDuration how long if it has lost its arbiters too. lease.go has the rules.
@@ -10,6 +10,8 @@ const (
 	arbitratedLeaseDuration = 800 * time.Millisecond
 	// regionLeaseDuration is how long a writer continues after it has lost the other regions. region_lease.go has the rules.
 	regionLeaseDuration = time.Second
+	// maxGrantExtension is the most that an arbiter adds to regionLeaseDuration while the other regions answer late.
+	maxGrantExtension = 3 * time.Second
 	// StateRetention is how long a node or etcd keeps an unused State, which refuses the writers of earlier generations.
 	// Only replicas that have existed throughout can renew a lease that is half as old.
 	StateRetention = time.Minute

@@ -33,6 +33,8 @@ type regions struct {
 	// lostUntil is the end of each region's outage, and blockedUntil that of each link's.
 	lostUntil    [regionCount]time.Duration
 	blockedUntil [regionCount][regionCount]time.Duration
+	// egressDelays holds the queueing delay of the messages that each region sends to the others.
+	egressDelays [regionCount]time.Duration
 }
 
 func newRegionalWorld(seed uint64) *world {
@@ -56,10 +58,14 @@ func (w *world) listRegionHosts(regionIndex int) []*host {
 // findRegionDelay returns what the distance adds to a message. A new connection first needs the round trips of TCP and TLS.
 func (w *world) findRegionDelay(from, to *host, lane partlog.Lane) time.Duration {
 	roundTrip, lastArrival := regionRoundTrips[from.regionIndex][to.regionIndex], w.network.links[from.index][to.index].lastArrivals[lane]
-	if lastArrival == 0 || w.now-lastArrival > idleConnectionTimeout {
-		return roundTrip * 5 / 2
+	var queueDelay time.Duration
+	if roundTrip > 0 {
+		queueDelay = w.regions.egressDelays[from.regionIndex]
 	}
-	return roundTrip / 2
+	if lastArrival == 0 || w.now-lastArrival > idleConnectionTimeout {
+		return roundTrip*5/2 + 3*queueDelay
+	}
+	return roundTrip/2 + queueDelay
 }
 
 // findSlowStartDelay assumes that TCP's initial window holds 16 headers.
