@@ -177,6 +177,9 @@ func (n *Node) ListUndrainedChannels() (names []string) {
 // IsDrained reports whether no window depends on the node, and it is in no open generation unless too few healthy peers remain to
 // replace it and no other region can take over.
 func (n *Node) IsDrained() bool {
+	if n.hasPostdatedGrant() {
+		return false
+	}
 	machineCount := n.countReplacementMachines()
 	if n.mayEvacuate() {
 		machineCount = copyCount

@@ -35,7 +35,9 @@ type epochRevocation struct {
 func (n *Node) handleRegionLeaseRequest(request *Message) {
 	var extension time.Duration
 	if grants := n.regionGrants.lastGrants; request.Status == StatusOK {
-		extension = min(max(request.GrantExtension, 0), maxGrantExtension)
+		if !n.isDraining {
+			extension = min(max(request.GrantExtension, 0), maxGrantExtension)
+		}
 		grantedAt := max(grants[request.Sender.Name].grantedAt, n.readClock()+calculateFenceDelay(extension))
 		grants[request.Sender.Name] = regionGrant{request.Sender.BootID, request.Probe.SentAt, grantedAt}
 	}
@@ -43,6 +45,16 @@ func (n *Node) handleRegionLeaseRequest(request *Message) {
 		Type: TypeRegionLeaseGrant, Status: request.Status, Probe: request.Probe, TargetBootID: request.Sender.BootID, GrantExtension: extension,
 		Index: n.regionGrants.revocations[request.Sender].epoch, IsRegionUnfit: n.refusesDistantChannels(),
 	})
+}
+
+// hasPostdatedGrant delays the end of a drain, because a next process of an earlier release would assume no extension.
+func (n *Node) hasPostdatedGrant() bool {
+	for _, grant := range n.regionGrants.lastGrants {
+		if grant.grantedAt > n.readClock() {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Node) handleFenceRequest(request *Message) {

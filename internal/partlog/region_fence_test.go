@@ -58,6 +58,20 @@ func TestFenceOutlastsTheGrantsOfARestartedArbiter(t *testing.T) {
 	assert.True(t, fence.isRegionLeaseExpired())
 }
 
+func TestDrainOutlastsExtendedGrants(t *testing.T) {
+	environment := new(loopbackEnvironment)
+	n, request := buildRegionalNode(environment), &Message{Sender: Member{Name: "origin-7", BootID: 2}, GrantExtension: time.Hour}
+	n.handleRegionLeaseRequest(request)
+	assert.Equal(t, maxGrantExtension, environment.lastMessage.GrantExtension)
+	n.StartDrain()
+	environment.advance(n, maxGrantExtension)
+	n.handleRegionLeaseRequest(request)
+	assert.Zero(t, environment.lastMessage.GrantExtension)
+	assert.False(t, n.IsDrained())
+	environment.advance(n, regionLeaseDuration)
+	assert.True(t, n.IsDrained())
+}
+
 // loopbackEnvironment keeps the last message that the node has sent.
 type loopbackEnvironment struct {
 	manualEnvironment

@@ -40,7 +40,7 @@ and `TestCongestedSeeds`. `TestFarViewersStopNoShowInItsOwnRegion` runs the prog
 - With 3 s of queue, connections between origins reach their silence timeout of 1.5 s, and a new one does not finish its handshakes in 2 s. The lease ends if too many fail, and in any case from a round trip of 3.9 s.
   Whatever needs etcd, such as a real takeover, waits behind the queue.
 - Far viewers get nothing while the queue is full, as before.
-- An arbiter that is rolled back to an earlier release forgets its extensions. If the writer's region is also cut off within those 3 s, a takeover that counts on that arbiter can start before the writer stops.
+- A drain waits until an arbiter's extensions have ended. One that is killed instead, and runs an earlier release within 3 s, forgets them. If the writer's region is also cut off in those 3 s, a takeover that counts on that arbiter can start before the writer stops.
 
 ## The first fix
 

@@ -9,11 +9,11 @@ import (
 	"vaselka/internal/partlog"
 )
 
-// fillEgressQueue raises a region's egress delay to maxDelay by half a second per second, as traffic of 1.5 times the link's rate does.
-func (w *world) fillEgressQueue(regionIndex int, maxDelay time.Duration) {
+// fillEgressQueue raises the first region's egress delay to maxDelay by half a second per second, as traffic of 1.5 times the link's rate does.
+func (w *world) fillEgressQueue(maxDelay time.Duration) {
 	const step = 10 * time.Millisecond
 	for delay := step; delay <= maxDelay; delay += step {
-		w.schedule(2*delay, func() { w.regions.egressDelays[regionIndex] = delay })
+		w.schedule(2*delay, func() { w.regions.egressDelays[0] = delay })
 	}
 }
 
@@ -22,7 +22,7 @@ func TestFullEgressQueueDisturbsNoChannelOfItsRegion(t *testing.T) {
 		t.Run(maxDelay.String(), func(t *testing.T) {
 			forEachRegionalWorld(t, 6, func(w *world) {
 				c, generation := w.channels[0], w.channels[0].state.Generation
-				w.fillEgressQueue(0, maxDelay)
+				w.fillEgressQueue(maxDelay)
 				outage := c.measureLongestOutage(20 * time.Second)
 				w.require(outage < maxUndisturbedOutage && c.state.Generation == generation, "the channel stopped for %v, or was taken over", outage)
 			})
@@ -32,7 +32,7 @@ func TestFullEgressQueueDisturbsNoChannelOfItsRegion(t *testing.T) {
 
 func TestKnownIssueEgressQueueOfSecondsStopsAChannel(t *testing.T) {
 	forEachRegionalWorld(t, 1, func(w *world) {
-		w.fillEgressQueue(0, 5*time.Second)
+		w.fillEgressQueue(5*time.Second)
 		w.require(w.channels[0].measureLongestOutage(20*time.Second) > time.Second, "if the channel continues, make this test assert that")
 	})
 	if !t.Failed() {
@@ -44,7 +44,7 @@ func TestKnownIssueEgressQueueOfSecondsStopsAChannel(t *testing.T) {
 func TestReferralsBehindAFullEgressQueueMoveNoChannel(t *testing.T) {
 	forEachRegionalWorld(t, 3, func(w *world) {
 		c, generation := w.channels[0], w.channels[0].state.Generation
-		w.fillEgressQueue(0, time.Second)
+		w.fillEgressQueue(time.Second)
 		w.runUntil(w.now + time.Second)
 		for end := w.now + 5*time.Second; w.now < end; w.runUntil(w.now + 100*time.Millisecond) {
 			c.listMembers()[1].process.node.Confirm(c.name, c.startBarrierCheck())
@@ -75,7 +75,7 @@ func TestFenceOutlastsExtendedGrants(t *testing.T) {
 					return slices.ContainsFunc(c.state.RegionLease.Arbiters, func(m partlog.Member) bool { return m.Name == h.identity.Name })
 				}
 				w.regions.leaderIndex = 1
-				w.fillEgressQueue(0, w.drawDuration(600*time.Millisecond, 2*time.Second))
+				w.fillEgressQueue(w.drawDuration(600*time.Millisecond, 2*time.Second))
 				c.measureLongestOutage(8 * time.Second)
 				w.regions.egressDelays[0] = 0 // Requests that are on their way would extend the grants further.
 				w.cutOffRegion(w.listRegionHosts(0), time.Hour, true, true)
@@ -93,7 +93,7 @@ func TestFenceOutlastsExtendedGrants(t *testing.T) {
 
 func TestExtensionsEndWithTheCongestion(t *testing.T) {
 	forEachRegionalWorld(t, 6, func(w *world) {
-		w.fillEgressQueue(0, 2*time.Second)
+		w.fillEgressQueue(2*time.Second)
 		w.runUntil(w.now + 8*time.Second)
 		w.regions.egressDelays[0] = 0
 		w.runUntil(w.now + 8*time.Second)
