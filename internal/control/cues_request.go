@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"vaselka/internal/control/admin"
@@ -95,10 +96,36 @@ func (a *API) sendCueRequest(request *http.Request, command *packager.CueCommand
 		}
 	}
 	err := e.runOnChannel(request, command != nil && command.Action == packager.CueUpdate, e.run)
+	if command != nil && command.Sequence != 0 && errors.Is(err, origin.ErrNotLive) {
+		return e.findEndedCue(request.Context())
+	}
 	if err != nil && !admin.IsPending(err) {
 		return nil, err
 	}
 	return e.cues, err
+}
+
+// findEndedCue returns the cue of an ended broadcast if the command repeats one of its updates. Otherwise, the error is origin.ErrNotLive
+// unless the command may do so.
+func (e *cueExchange) findEndedCue(ctx context.Context) ([]media.Cue, error) {
+	entry, err := e.readState(ctx, e.request.Channel)
+	state, command := entry.Value, e.request.Command
+	if err != nil || !state.IsEnded() || state.ChannelID != e.request.ChannelID {
+		return nil, cmp.Or(err, origin.ErrNotLive)
+	}
+	var newest *media.Cue
+	for index := range state.Cues {
+		if state.Cues[index].ID == command.ID {
+			newest = &state.Cues[index]
+		}
+	}
+	if newest == nil && !slices.Contains(state.RecentCueIDs, command.ID) {
+		return nil, origin.ErrNotLive
+	}
+	if isApplied, err := command.CheckRepetition(newest); !isApplied {
+		return nil, cmp.Or(err, origin.ErrNotLive)
+	}
+	return []media.Cue{*newest}, nil
 }
 
 func (e *cueExchange) run(ctx context.Context) error {

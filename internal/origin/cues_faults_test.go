@@ -358,3 +358,29 @@ func runAuction(t *testing.T, random *rand.Rand, nodes []*controlNode, hasSequen
 	tasks.Wait()
 	return requests
 }
+
+func TestBidThatIsRepeatedAfterTheShowGetsItsOutcome(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		channel, nodes := startAuction(t)
+		require.Equal(t, http.StatusCreated, nodes[0].sendRequest("POST", "cues", `{"id":"earlier","attributes":{"duration":"2"}}`))
+		require.Equal(t, http.StatusOK, nodes[0].sendSequencedBid("earlier", 2))
+		require.Equal(t, http.StatusOK, nodes[0].sendSequencedBid("lot", 2))
+		require.Equal(t, http.StatusOK, nodes[0].sendSequencedBid("lot", 4))
+		time.Sleep(media.Retention + 5*time.Second)
+		require.Equal(t, http.StatusOK, nodes[1].sendSequencedBid("earlier", 2))
+		require.Equal(t, http.StatusNotFound, nodes[1].sendSequencedBid("earlier", 3))
+		require.Equal(t, http.StatusNoContent, nodes[0].sendRequest("POST", "end", ""))
+		time.Sleep(media.Retention - time.Second)
+		for sequence, expected := range map[int]int{2: http.StatusOK, 3: http.StatusConflict, 4: http.StatusOK, 5: http.StatusConflict} {
+			require.Equal(t, expected, nodes[1].sendSequencedBid("lot", sequence), "sequence %d", sequence)
+		}
+		require.Equal(t, http.StatusServiceUnavailable, nodes[1].sendSequencedBid("earlier", 2))
+		require.Equal(t, http.StatusConflict, nodes[1].sendSequencedBid("unknown", 2))
+		require.Equal(t, [][]int{{2, 4}}, channel.listPrices())
+	})
+}
+
+func (n *controlNode) sendSequencedBid(cueID string, sequence int) (statusCode int) {
+	return n.sendRequest("PATCH", "cues/"+cueID, fmt.Sprintf(`{"attributes":{"price":"%d"},"sequence":%[1]d}`, sequence))
+}

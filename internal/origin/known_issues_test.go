@@ -27,6 +27,18 @@ func TestKnownIssueFirstBidThroughAFarControlNodeIsOvertaken(t *testing.T) {
 	t.Skip("expected failure of STATE-601: the earlier bid is refused")
 }
 
+func TestKnownIssueBidThatIsRepeatedLongAfterTheShowGetsAConflict(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		_, nodes := startAuction(t)
+		require.Equal(t, http.StatusOK, nodes[0].sendSequencedBid("lot", 1))
+		require.Equal(t, http.StatusNoContent, nodes[0].sendRequest("POST", "end", ""))
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, http.StatusConflict, nodes[0].sendSequencedBid("lot", 1), "if the repetition succeeds, make this test assert that")
+	})
+	t.Skip("expected failure of STATE-602: the repetition of a bid that has taken effect gets 409")
+}
+
 // The reconnected encoder sends what a host sends who starts it for the next show.
 func TestKnownIssueEncoderThatReconnectsAfterAnEndStartsAShow(t *testing.T) {
 	runRedundantShow(t, func(t *testing.T, channel *channel, primary, _ *liveHost) {

@@ -20,3 +20,11 @@ A bid for a used ID that the writer lacks, as after a takeover, gets 503.
 A start or an end that is repeated after a takeover within the same backlog still gets 409 or 404, which the manual gives for a cue that has left the playlists.
 
 **Tests.** `TestBidThatIsRepeatedLongAfterTheLotGetsItsOutcome`, `TestBidForAForgottenLotGetsNoFinalRefusal` and `TestCommandThatIsAcceptedInABacklogCanBeRepeated`.
+
+## After the show
+
+The same repetition got 409, "not broadcasting", as soon as the show had ended. The control node now answers it from the ended state in etcd, which has the cues' request IDs (`TestBidThatIsRepeatedAfterTheShowGetsItsOutcome`).
+That costs a bid with a `sequence` for a channel that is not live one more read.
+
+**What remains** (`TestKnownIssueBidThatIsRepeatedLongAfterTheShowGetsAConflict`). The state loses its cues when the writer is released, or the next show starts. A request names no broadcast, so nothing could then tell a repetition from a bid for that next show.
+The guide has a client stop repeating 16 s after the lot's end.

@@ -125,6 +125,21 @@ func (c *CueCommand) Validate() error {
 	return cmp.Or(c.Cue.Validate(), err)
 }
 
+// CheckRepetition reports whether the update has taken effect on the cue with the newest revision, which is nil if the records have
+// dropped that cue. The error wraps ErrCueOutcomeUnknown.
+func (c *CueCommand) CheckRepetition(newest *media.Cue) (isApplied bool, _ error) {
+	switch {
+	case newest == nil:
+		return false, fmt.Errorf("%w: cue %q has left the playlists, and its updates are no longer known; a repetition has no effect", ErrCueOutcomeUnknown, c.ID)
+	case slices.Contains(newest.Tracking.RequestIDs, c.RequestID):
+		return true, nil
+	case c.Sequence != 0 && c.Sequence <= newest.Tracking.FindForgottenSequence():
+		return false, fmt.Errorf("%w: sequence is %d, and cue %q, which has reached %d, remembers only the updates above %d; a repetition has no effect",
+			ErrCueOutcomeUnknown, c.Sequence, c.ID, newest.Tracking.Sequence, newest.Tracking.FindForgottenSequence())
+	}
+	return false, nil
+}
+
 // cueList holds the revisions that playlists may list, in the order of their commits. It is immutable.
 type cueList []media.Cue
 
@@ -149,8 +164,8 @@ func (l cueList) applyCommand(command CueCommand, dates commandDates) (cueList, 
 	case command.Action == CueStart:
 		return l.startCue(command.Cue, dates)
 	case index < 0 && command.IsIDUsed && command.Sequence != 0:
-		return nil, fmt.Errorf("%w: cue %q ended over %v ago, and the writer no longer has its updates; a repetition has no effect",
-			ErrCueOutcomeUnknown, command.ID, media.Retention)
+		_, err := command.CheckRepetition(nil)
+		return nil, err
 	case index < 0:
 		return nil, fmt.Errorf("%w: no cue has the ID %q", ErrCueNotRunning, command.ID)
 	case command.Action == CueUpdate:
@@ -200,12 +215,9 @@ func (l cueList) startCue(cue media.Cue, dates commandDates) (cueList, error) {
 func (l cueList) updateCue(index int, command CueCommand, dates commandDates) (cueList, error) {
 	current, tracking := &l[index], l[index].Tracking
 	next := media.Cue{ID: current.ID, Revision: current.Revision + 1, Attributes: mergeAttributes(current.Attributes, command.Attributes)}
-	switch {
-	case slices.Contains(tracking.RequestIDs, command.RequestID):
-		return nil, nil
-	case command.Sequence != 0 && command.Sequence <= tracking.FindForgottenSequence():
-		return nil, fmt.Errorf("%w: sequence is %d, and cue %q, which has reached %d, remembers only the updates above %d; a repetition has no effect",
-			ErrCueOutcomeUnknown, command.Sequence, current.ID, tracking.Sequence, tracking.FindForgottenSequence())
+	switch isApplied, err := command.CheckRepetition(current); {
+	case isApplied || err != nil:
+		return nil, err
 	case command.Sequence != 0 && command.Sequence <= tracking.Sequence:
 		return nil, fmt.Errorf("%w: sequence is %d, expected above %d, which an update of cue %q has had", ErrCueConflict, command.Sequence, tracking.Sequence, current.ID)
 	case command.Sequence == 0 && slices.Equal(next.Attributes, current.Attributes): // Only a revision takes a sequence to etcd.
