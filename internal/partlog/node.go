@@ -72,6 +72,7 @@ type Node struct {
 	stateConfirmedAt time.Duration
 	// confirmationDelay is the age that stateConfirmedAt had when it was set.
 	confirmationDelay time.Duration
+	etcdQuorum        etcdQuorum
 	// resumedAt is the end of the last pause. Silence before it says nothing about other nodes.
 	resumedAt time.Duration
 	// pauseEndTimes is newest first.
@@ -152,7 +153,7 @@ func (n *Node) Tick() {
 		n.expireProcessClocks()
 	}
 	n.updateRegionFitness()
-	n.confirmStatesAfterSilence()
+	n.checkQuorumAfterSilence()
 	n.expireAbsenceChecks()
 	n.swaps.isCollecting = true
 	n.maintainWriters()

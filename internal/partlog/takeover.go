@@ -165,7 +165,8 @@ func (t *takeover) advance() {
 		case t.maySkipIntent() || t.isWriterProvenStopped() || c.finalReport != nil:
 			t.sealMembers()
 		case t.replacesIntentWithRead():
-			t.node.environment.RequestStateConfirmation()
+			t.node.readQuorumTime()
+			t.node.environment.RequestStateConfirmation() // The nearest member may be cut off, or have an earlier release.
 		case !t.awaitsWitnesses():
 			t.proposeIntent()
 		}
