@@ -64,6 +64,33 @@ func TestSlowHostIsPublishedLateWithTrueDates(t *testing.T) {
 	}
 }
 
+//ci:extended the other ingest node must answer within a second
+func TestIngestNodesKeepHostsWhileNoneReachesTheCluster(t *testing.T) {
+	if harness.SkipUnlessRoot(t); !harness.EnterNetworkNamespace(t) {
+		return
+	}
+	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes(withoutTranscoding, withoutTranscoding))
+	channel := harness.CreateIngestChannel(t, cluster, "shop")
+	host := harness.StartFFmpeg(t, harness.SmallHostArguments+formatRTMPOutput(cluster, "ingest-1", channel))
+	waitForHealth(t, cluster, "control-1", admin.HealthOK, "")
+	silenceCluster := func() (heal func()) {
+		signalRole(t, cluster, topology.RoleControl, syscall.SIGSTOP)
+		return dropPacketsToOrigins(t, cluster)
+	}
+
+	heal := silenceCluster()
+	require.Never(t, host.HasExited, 10*time.Second, 100*time.Millisecond)
+	heal()
+	signalRole(t, cluster, topology.RoleControl, syscall.SIGCONT)
+	waitForHealth(t, cluster, "control-1", admin.HealthOK, "")
+	require.False(t, host.HasExited())
+
+	// A silent node may be the one that works.
+	require.NoError(t, cluster.FindNode("ingest-2").Signal(syscall.SIGSTOP))
+	defer silenceCluster()()
+	require.Eventually(t, host.HasExited, 6*time.Second, 100*time.Millisecond)
+}
+
 func TestIngestNodeReleasesHostsOnlyIfItIsCutOff(t *testing.T) {
 	if harness.SkipUnlessRoot(t); !harness.EnterNetworkNamespace(t) {
 		return

@@ -26,7 +26,8 @@ const (
 	suspectRoundCount  = 5
 	isolatedRoundCount = 6
 	// If etcd is silent, answers of the origins' kernels confirm an outage for maxRefusedRoundCount rounds: a cluster that restarts
-	// refuses connections, and one that is paused accepts them, but so may a firewall or a proxy.
+	// refuses connections, and one that is paused accepts them, but so may a firewall or a proxy. So do the other ingest nodes, although
+	// all of them may be cut off from origins that accept hosts themselves.
 	maxRefusedRoundCount = 60
 	// Once etcd has confirmed an outage, an election must not end it. etcd may then be silent for electionRoundCount rounds, and
 	// origins may seem to run for recoveryRoundCount, because an election renews every lease.
@@ -45,7 +46,11 @@ type isolationMonitor struct {
 	dialOrigin  func(context.Context, topology.Node) error
 	// isOriginRunning returns an error if etcd does not answer.
 	isOriginRunning func(context.Context, topology.Node) (bool, error)
+	// doWitnessesLackContact may be nil. It asks the other ingest nodes for lacksContact.
+	doWitnessesLackContact func(context.Context) bool
 
+	// lacksContact reports that no origin has answered the last round's probes.
+	lacksContact atomic.Bool
 	// hasContact reports an acknowledgement, or answers from two zones. isRefused reports that the newest probe was refused.
 	hasContact, isRefused, isIsolated atomic.Bool
 	// pendingHandshakeCount counts the probes whose connection an origin's kernel has accepted, and the origin has not answered.
@@ -73,7 +78,7 @@ func (s *Server) MonitorIsolation(ctx context.Context, isOriginRunning func(cont
 		dialer.DialSocket = func(context.Context, string) (net.Conn, error) { return socket, nil }
 		return native.ProbeOrigin(ctx, origin.PeerAddress, dialer)
 	}
-	s.isolation.isOriginRunning = isOriginRunning
+	s.isolation.isOriginRunning, s.isolation.doWitnessesLackContact = isOriginRunning, s.doWitnessesLackContact
 	s.isolation.run(ctx, func(isIsolated bool) {
 		s.Logger.Warn("the node's isolation from the origins changed", "is_isolated", isIsolated)
 	})
@@ -92,7 +97,8 @@ func (s *Server) CheckIsolation() error {
 func (m *isolationMonitor) run(ctx context.Context, onChange func(isIsolated bool)) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	isOutageConfirmed := false
+	// witnessedLimit outlasts the witnesses' last confirmation, because they may regain contact just before this node.
+	isOutageConfirmed, witnessedLimit := false, 0
 	var silentOrigins []topology.Node
 	for silentRoundCount, roundLimit := 0, isolatedRoundCount; wait.Sleep(ctx, probeInterval); {
 		if cutOffTime := m.regionCutOffTime.Load(); cutOffTime != nil {
@@ -105,7 +111,11 @@ func (m *isolationMonitor) run(ctx context.Context, onChange func(isIsolated boo
 		} else if origins := m.listOrigins(); silentRoundCount == 1 || !m.isIsolated.Load() && areMostOriginsNew(origins, silentOrigins) {
 			silentRoundCount, silentOrigins = 1, origins // The silence of earlier processes says nothing about these.
 		}
-		if isIsolated := silentRoundCount >= roundLimit; m.isIsolated.Swap(isIsolated) != isIsolated {
+		if silentRoundCount <= 1 {
+			witnessedLimit = 0
+		}
+		m.lacksContact.Store(silentRoundCount > 1 && m.answeredZone.Load() == nil)
+		if isIsolated := silentRoundCount >= max(roundLimit, witnessedLimit); m.isIsolated.Swap(isIsolated) != isIsolated {
 			onChange(isIsolated)
 		}
 		if silentRoundCount == 0 {
@@ -126,7 +136,12 @@ func (m *isolationMonitor) run(ctx context.Context, onChange func(isIsolated boo
 		if roundLimit = isolatedRoundCount; silentRoundCount < suspectRoundCount {
 			continue
 		}
-		switch isRunning, err := m.isAnyOriginRunning(ctx, origins); {
+		verdict := m.askWitnesses(ctx, answeredZone == nil && !m.isIsolated.Load())
+		isRunning, err := m.isAnyOriginRunning(ctx, origins)
+		if err != nil && <-verdict {
+			witnessedLimit = min(silentRoundCount+isolatedRoundCount, maxRefusedRoundCount)
+		}
+		switch {
 		case err == nil && (!isRunning || answeredZone != nil):
 			silentRoundCount, isOutageConfirmed = 0, !isRunning && answeredZone == nil
 		case err != nil && (m.isRefused.Load() || m.pendingHandshakeCount.Load() > 0):
@@ -137,6 +152,17 @@ func (m *isolationMonitor) run(ctx context.Context, onChange func(isIsolated boo
 			roundLimit = recoveryRoundCount
 		}
 	}
+}
+
+// askWitnesses returns a channel that receives the result of doWitnessesLackContact, or false, within the timeout of isAnyOriginRunning.
+func (m *isolationMonitor) askWitnesses(ctx context.Context, isNeeded bool) <-chan bool {
+	verdict := make(chan bool, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, 2*probeInterval)
+		defer cancel()
+		verdict <- isNeeded && m.doWitnessesLackContact != nil && m.doWitnessesLackContact(ctx)
+	}()
+	return verdict
 }
 
 // areMostOriginsNew reports whether over half of the processes in current are not in previous.

@@ -162,7 +162,60 @@ func TestSilenceCountsOnlyAgainstTheOriginsThatWereProbed(t *testing.T) {
 	}
 }
 
-// The monitor gets the same answers as in the case "cut off from the cluster", in which it must release its hosts.
+func TestWitnessesWithoutContactPostponeTheIsolation(t *testing.T) {
+	for name, test := range map[string]struct {
+		// witnessedDuration is how long the witnesses confirm the silence, and silenceDuration how long the origins are silent.
+		witnessedDuration, silenceDuration, minIsolationTime, maxIsolationTime time.Duration
+	}{
+		"the witnesses regain contact first": {9 * time.Second, 12 * time.Second, time.Hour, time.Hour},
+		"only the witnesses regain contact":  {9 * time.Second, time.Hour, 12 * time.Second, 20 * time.Second},
+		"all ingest nodes stay cut off":      {time.Hour, time.Hour, 30 * time.Second, 90 * time.Second},
+		"a witness has contact":              {0, time.Hour, 3 * time.Second, 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				startTime := time.Now()
+				waitForAnswer := func(ctx context.Context, _ topology.Node) error {
+					if time.Since(startTime) < test.silenceDuration {
+						<-ctx.Done()
+					}
+					return ctx.Err()
+				}
+				monitor := &isolationMonitor{
+					listOrigins:            func() []topology.Node { return []topology.Node{{Zone: "0"}, {Zone: "1"}} },
+					dialOrigin:             waitForAnswer,
+					isOriginRunning:        func(ctx context.Context, origin topology.Node) (bool, error) { return true, waitForAnswer(ctx, origin) },
+					doWitnessesLackContact: func(context.Context) bool { return time.Since(startTime) < test.witnessedDuration },
+				}
+				changeTimes := make(chan time.Duration, 2)
+				go monitor.run(t.Context(), func(bool) { changeTimes <- time.Since(startTime) })
+				isolationTime := time.Hour
+				select {
+				case isolationTime = <-changeTimes:
+				case <-time.After(2 * time.Minute):
+				}
+				require.GreaterOrEqual(t, isolationTime, test.minIsolationTime)
+				require.LessOrEqual(t, isolationTime, test.maxIsolationTime)
+				require.Equal(t, isolationTime < time.Hour, monitor.lacksContact.Load())
+			})
+		})
+	}
+}
+
+func TestWitnessesCoverOtherZonesAndRegions(t *testing.T) {
+	self, origins := topology.Node{Name: "self", Zone: "0"}, []topology.Node{{Zone: "0"}, {Zone: "1"}}
+	nodes := []topology.Node{self}
+	require.Empty(t, selectWitnesses(self, nodes, origins[:1]))
+	for index := range 3 * maxWitnessCount {
+		nodes = append(nodes, topology.Node{Name: strconv.Itoa(index), Zone: "0"})
+	}
+	require.Len(t, selectWitnesses(self, nodes, origins[:1]), maxWitnessCount)
+	require.Empty(t, selectWitnesses(self, nodes, origins), "all of them may be cut off with their zone")
+	distant := []topology.Node{{Name: "other zone", Zone: "1"}, {Name: "other region", Region: "us", Zone: "0"}}
+	require.Subset(t, selectWitnesses(self, append(nodes, distant...), origins), distant)
+}
+
+// Without a witness, the monitor gets the same answers as in the case "cut off from the cluster", in which it must release its hosts.
 func TestKnownIssueSilenceOfTheWholeClusterDisconnectsHosts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		waitForTimeout := func(ctx context.Context, _ topology.Node) error {

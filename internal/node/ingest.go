@@ -90,6 +90,7 @@ func (r *ingestRole) setUp(node *Node) error {
 		}
 		return 0
 	})
+	server.RegisterContactService(node.peerServer)
 	node.addTask(func(ctx context.Context) { server.MonitorIsolation(ctx, node.etcd.IsRenewingLease) })
 	node.localDrainSteps = append(node.localDrainSteps, func(ctx context.Context) {
 		server.StartDrain()

@@ -33,7 +33,7 @@ var policy = map[topology.Role]struct {
 	},
 	ingest: {
 		metadata.Permissions{ReadTables: []string{"nodes", "regions", "channels"}},
-		services{"ingest": {origin}, "end-sequence": {origin}, "transcode": {ingest}},
+		services{"ingest": {origin}, "end-sequence": {origin}, "transcode": {ingest}, "origin-contact": {ingest}},
 	},
 	origin: {
 		metadata.Permissions{ReadTables: []string{"nodes/upstream", "regions", "channels", "floors", "cue-ids"}, WriteTables: []string{"broadcasts", "logs", "webhook-events"}},
