@@ -107,3 +107,21 @@ func TestKnownIssueRungThatIsOpenedDirectlyLosesItsLastGaps(t *testing.T) {
 	require.Greater(t, growingCount, finalCount, "MEDIA-604 has disappeared")
 	t.Skipf("expected failure of MEDIA-604: the playlist lists %d entries, and then %d", growingCount, finalCount)
 }
+
+// hls.js never starts a final playlist whose first entry is a marked gap.
+func TestFinalRangeLeavesOutTheAbsenceAtItsStart(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(2, true)
+	for range 3 {
+		log.appendGap()
+	}
+	log.appendSegments(3, true)
+	log.appendEnd()
+	all := archivetest.SplitIntoSegments(log.records)
+	f, query := startFixtureWithBatches(t, all), formatRangeQuery(2.5, 6.5)
+	require.Equal(t, []string{"72p/init-5.mp4", "72p/5.m4s", "72p/6.m4s"}, listMediaNames(f.fetchBody("72p.m3u8"+query)))
+	require.Contains(t, f.fetchBody("captions.m3u8"+query), "#EXT-X-MEDIA-SEQUENCE:5\n")
+	require.Contains(t, f.fetchBody("72p.m3u8"+query+"&keep_numbers=1"), "72p/gap-2.m4s", "an earlier player must keep its entries")
+	require.Contains(t, f.fetchBody("72p.m3u8"+formatRangeQuery(2.5, 4.5)), "72p/gap-2.m4s")
+	require.Contains(t, startFixtureWithBatches(t, all[:5], all[6:]).fetchBody("72p.m3u8"+query), "#EXT-X-GAP\n#EXTINF:1,\n72p/gap-5.m4s\n", "a missing segment must keep its mark")
+}

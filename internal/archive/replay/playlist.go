@@ -105,6 +105,9 @@ func (s *Service) loadPlaylist(ctx context.Context, recording *archive.Recording
 			if err == nil && !request.isInBand { // ffmpeg gets no captions.
 				endNumber, err = s.findCaptionEnd(ctx, recording, mediaEnd, listed.endNumber)
 			}
+			if err == nil {
+				listed.firstNumber, err = trimLeadingGaps(ctx, recording, listed.firstNumber, mediaEnd)
+			}
 			if err != nil {
 				return nil, nil, err
 			}

@@ -152,6 +152,19 @@ func trimFinalGaps(ctx context.Context, recording *archive.Recording, firstNumbe
 	return endNumber, nil
 }
 
+// trimLeadingGaps returns the start of a range without the host's absence there, unless it has nothing else. hls.js never starts a final
+// playlist at a marked gap. The mark of media that the recording lacks stays.
+func trimLeadingGaps(ctx context.Context, recording *archive.Recording, firstNumber, endNumber uint64) (uint64, error) {
+	for segment, err := range recording.Segments(ctx, firstNumber, endNumber) {
+		if err != nil {
+			return 0, err
+		} else if segment.IsMissing || hasMedia(segment) {
+			return segment.Number, nil
+		}
+	}
+	return firstNumber, nil
+}
+
 // findMediaEnd returns the date at which a range ends after trimFinalGaps.
 func findMediaEnd(ctx context.Context, recording *archive.Recording, firstNumber, endNumber uint64) (time.Time, error) {
 	endNumber, err := trimFinalGaps(ctx, recording, firstNumber, endNumber)
