@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"vaselka/internal/archive"
@@ -31,12 +32,17 @@ const (
 	accessCopyIdleFactor = 4
 )
 
-type deletedEntry = metadata.Entry[metadata.DeletedChannel]
+type (
+	deletedEntry = metadata.Entry[metadata.DeletedChannel]
+	viewerEntry  = metadata.Entry[metadata.RevokedViewer]
+)
 
 // accessShardCopier keeps one archive.AccessShard current.
 type accessShardCopier struct {
 	*API
 	index uint64
+	// allViewers is the cache that fills viewers.
+	allViewers *metadata.Table[metadata.RevokedViewer]
 	// changed has a capacity of one.
 	changed chan struct{}
 
@@ -45,6 +51,8 @@ type accessShardCopier struct {
 	channels map[uint64]channelEntry
 	// deletions has the IDs whose deletion the shard may lack. An entry that does not exist must be read.
 	deletions map[uint64]deletedEntry
+	// viewers has the cached revocations, by channel ID and viewer.
+	viewers map[uint64]map[string]viewerEntry
 }
 
 // RunAccessCopier keeps the archive's copy of access current, until ctx ends.
@@ -53,9 +61,11 @@ func (a *API) RunAccessCopier(ctx context.Context) {
 		return
 	}
 	var copiers [archive.AccessShardCount]*accessShardCopier
+	allViewers := a.Channels.SelectRevokedViewers(0)
 	for index := range copiers {
 		copiers[index] = &accessShardCopier{
 			API: a, index: uint64(index), changed: make(chan struct{}, 1), channels: map[uint64]channelEntry{}, deletions: map[uint64]deletedEntry{},
+			allViewers: allViewers, viewers: map[uint64]map[string]viewerEntry{},
 		}
 	}
 	a.Channels.Subscribe(func(change metadata.Change[metadata.Channel]) {
@@ -64,6 +74,11 @@ func (a *API) RunAccessCopier(ctx context.Context) {
 		}
 		if change.Current.Exists() {
 			copiers[change.Current.Value.ID%archive.AccessShardCount].setChannel(change.Current)
+		}
+	})
+	allViewers.Subscribe(func(change metadata.Change[metadata.RevokedViewer]) {
+		if viewer := cmp.Or(change.Current.Value, change.Previous.Value); viewer.ChannelID != 0 {
+			copiers[viewer.ChannelID%archive.AccessShardCount].setViewer(viewer, change.Current)
 		}
 	})
 	a.ScopedTokens.Subscribe(func(metadata.Change[admin.StoredToken]) { copiers[0].requestUpdate() })
@@ -79,6 +94,7 @@ func (a *API) RunAccessCopier(ctx context.Context) {
 		copiers[entry.Value.Channel.ID%archive.AccessShardCount].addEarlierDeletion(entry)
 	}
 	var tasks sync.WaitGroup
+	tasks.Go(func() { allViewers.Run(ctx) })
 	warnings := &rate.Sometimes{Interval: time.Minute}
 	for _, copier := range copiers {
 		tasks.Go(func() { copier.run(ctx, warnings) })
@@ -97,6 +113,21 @@ func (c *accessShardCopier) setChannel(entry channelEntry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.channels[entry.Value.ID] = entry
+	c.requestUpdate()
+}
+
+// setViewer removes viewer unless entry exists.
+func (c *accessShardCopier) setViewer(viewer metadata.RevokedViewer, entry viewerEntry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.viewers[viewer.ChannelID] == nil {
+		c.viewers[viewer.ChannelID] = map[string]viewerEntry{}
+	}
+	if viewers := c.viewers[viewer.ChannelID]; entry.Exists() {
+		viewers[viewer.ViewerID] = entry
+	} else if delete(viewers, viewer.ViewerID); len(viewers) == 0 {
+		delete(c.viewers, viewer.ChannelID)
+	}
 	c.requestUpdate()
 }
 
@@ -147,7 +178,9 @@ func (c *accessShardCopier) updateShard(ctx context.Context) error {
 	defer cancel()
 	historyID, deletions := c.Channels.GetHistoryID(), map[uint64]deletedEntry{}
 	err := c.Archive.UpdateAccessShard(ctx, metadata.ParseHistoryTime(historyID), c.index, func(shard *archive.AccessShard) (isChanged bool, err error) {
-		if err := c.Channels.WaitUntilConfirmed(ctx); err != nil {
+		var viewersConfirmation errgroup.Group
+		viewersConfirmation.Go(func() error { return c.allViewers.WaitUntilConfirmed(ctx) })
+		if err := cmp.Or(c.Channels.WaitUntilConfirmed(ctx), viewersConfirmation.Wait()); err != nil {
 			return false, err
 		}
 		c.mutex.Lock()
@@ -193,18 +226,13 @@ func (c *accessShardCopier) copyChannels(ctx context.Context, shard *archive.Acc
 		}
 	}
 	for id, state := range states {
+		c.mutex.Lock()
+		viewers := maps.Clone(c.viewers[id])
+		c.mutex.Unlock()
 		// An equal state is stored again with its revision, because a backup may have one that lay between the two.
-		if stored := shard.Channels[id]; stored.Revision == state.Revision && stored.DeletedAt.Equal(state.DeletedAt) {
-			continue
+		if state.SetRevokedViewers(viewers); !shard.Channels[id].IsSameVersion(state) {
+			shard.Channels[id], isChanged = state, true
 		}
-		if state.MayHaveRevokedViewers {
-			viewers, err := c.Channels.SelectRevokedViewers(id).List(ctx)
-			if err != nil {
-				return false, err
-			}
-			state.SetRevokedViewers(viewers)
-		}
-		shard.Channels[id], isChanged = state, true
 	}
 	for id, state := range shard.Channels {
 		if state.IsExpired(now) {
@@ -231,8 +259,7 @@ func (c *accessShardCopier) describeDeletion(ctx context.Context, id uint64, del
 		return stored, nil
 	}
 	return metadata.AccessState{
-		Revision: cmp.Or(c.Channels.Revision(), math.MaxInt64), DeletedAt: c.GetRestrictionTime(), MayHaveRevokedViewers: true,
-		Name: stored.Name, NameReleaseSeconds: stored.NameReleaseSeconds,
+		Revision: cmp.Or(c.Channels.Revision(), math.MaxInt64), DeletedAt: c.GetRestrictionTime(), Name: stored.Name, NameReleaseSeconds: stored.NameReleaseSeconds,
 		IsSuspended: stored.IsSuspended || stored.Revision < deletion.Revision && deletion.Value.Channel.Settings.IsSuspended,
 	}, nil
 }

@@ -149,3 +149,27 @@ func TestRecoveryFromAnOlderBackupGetsTheInheritedRestrictions(t *testing.T) {
 		assert.Equal(t, []string{"shop"}, result.RestrictedNames)
 	})
 }
+
+func TestReadmissionReachesTheCopyWithoutAWriteOfItsChannel(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		store, ctx := archivetest.NewMemoryStore(), t.Context()
+		original := startLoggingFixture(t, store)
+		keys, backup := original.provisionPublicChannels(t, "shop")
+		require.NoError(t, original.Channels.RevokeViewers(ctx, "shop", keys["shop"].ChannelID, []string{"ann", "bob"}, time.Now().Add(time.Hour)))
+		time.Sleep(time.Second)
+		before, err := original.Channels.Get(ctx, "shop")
+		require.NoError(t, err)
+		require.NoError(t, original.Channels.ReadmitViewer(ctx, "shop", keys["shop"].ChannelID, "ann"))
+		after, err := original.Channels.Get(ctx, "shop")
+		require.NoError(t, err)
+		assert.Equal(t, before.Revision, after.Revision, "concurrent readmissions would conflict")
+
+		recovered := startLoggingFixture(t, store)
+		recovered.restoreCompletely(t, backup)
+		viewers, err := recovered.Channels.ListRevokedViewers(ctx, 0)
+		require.NoError(t, err)
+		require.Len(t, viewers, 1)
+		assert.Equal(t, "bob", viewers[0].ViewerID)
+	})
+}

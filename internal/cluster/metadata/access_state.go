@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 )
@@ -29,15 +30,12 @@ type AccessState struct {
 	OriginTime           time.Time             `json:"origin_time,omitzero"`
 	Inherited            InheritedRestrictions `json:"inherited,omitzero"`
 	InheritedViewerCount uint                  `json:"inherited_viewer_count,omitempty"`
-	// MayHaveRevokedViewers spares the read of RevokedViewers for most channels.
-	MayHaveRevokedViewers bool `json:"-"`
 }
 
 // DescribeAccess returns the state of a channel that exists, without Revision, Name and RevokedViewers.
 func (c Channel) DescribeAccess() AccessState {
 	state := AccessState{
-		IsSuspended: c.Settings.IsSuspended, IsPublic: c.Settings.IsPublic, IsRestored: c.Origin != nil, MayHaveRevokedViewers: c.RevocationID != 0,
-		NameReleaseSeconds: c.NameReleaseSeconds,
+		IsSuspended: c.Settings.IsSuspended, IsPublic: c.Settings.IsPublic, IsRestored: c.Origin != nil, NameReleaseSeconds: c.NameReleaseSeconds,
 	}
 	for _, key := range c.StreamKeys {
 		state.KeyTimes = append(state.KeyTimes, key.CreatedAt.UnixNano())
@@ -51,17 +49,23 @@ func (c Channel) DescribeAccess() AccessState {
 	return state
 }
 
-// SetRevokedViewers takes all revocations of the state's channel.
-func (s *AccessState) SetRevokedViewers(entries []Entry[RevokedViewer]) {
+// SetRevokedViewers takes all revocations of the state's channel, by viewer.
+func (s *AccessState) SetRevokedViewers(entries map[string]Entry[RevokedViewer]) {
 	var inherited, own []RevokedViewer
-	for _, entry := range entries {
-		if entry.Revision <= s.Inherited.ViewerRevision {
+	for _, viewerID := range slices.Sorted(maps.Keys(entries)) {
+		if entry := entries[viewerID]; entry.Revision <= s.Inherited.ViewerRevision {
 			inherited = append(inherited, entry.Value)
 		} else {
 			own = append(own, entry.Value)
 		}
 	}
 	s.RevokedViewers, s.InheritedViewerCount = slices.Concat(inherited, own), uint(len(inherited))
+}
+
+// IsSameVersion reports whether other needs no write in place of s. A readmission changes no revision.
+func (s AccessState) IsSameVersion(other AccessState) bool {
+	return s.Revision == other.Revision && s.DeletedAt.Equal(other.DeletedAt) && s.InheritedViewerCount == other.InheritedViewerCount &&
+		slices.EqualFunc(s.RevokedViewers, other.RevokedViewers, func(a, b RevokedViewer) bool { return a.ViewerID == b.ViewerID && a.ExpiresAt.Equal(b.ExpiresAt) })
 }
 
 // DropInherited returns s without the restrictions that it has from a backup which is older than backupTime.

@@ -28,7 +28,7 @@ const (
 // ErrTooManyRevocations is wrapped by the error of RevokeViewers at a limit.
 var ErrTooManyRevocations = errors.New("too many revoked viewers")
 
-var errNothingToReadmit = errors.New("the viewer has no revocation from before the call")
+var errNoGrantToRecord = errors.New("the channel needs no record of the grant")
 
 // RevokedViewer is a viewer whose tokens one channel refuses.
 type RevokedViewer struct {
@@ -112,29 +112,25 @@ func (c *Channels) IsViewerRevoked(ctx context.Context, channelID uint64, viewer
 	return entry.Exists(), err
 }
 
-// ReadmitViewer removes the revocation that a viewer has at the start of the call, if any. It writes the channel too, because
-// the copy of access follows the channel's revision. The error wraps ErrUnknownChannel unless the named channel has channelID.
+// ReadmitViewer removes the revocation that a viewer has at the start of the call, if any. It writes the channel only to record a grant, so
+// concurrent calls do not conflict. The error wraps ErrUnknownChannel unless the named channel has channelID.
 func (c *Channels) ReadmitViewer(ctx context.Context, name string, channelID uint64, viewerID string) error {
 	viewers := c.SelectRevokedViewers(channelID)
 	revocation, err := viewers.Get(ctx, viewerID)
 	if err != nil {
 		return err
 	}
-	_, err = c.updateWith(ctx, name, func(entry Entry[Channel]) (Channel, error) {
+	_, err = c.Update(ctx, name, func(entry Entry[Channel]) (Channel, error) {
 		if entry.Value.ID != channelID {
 			return entry.Value, fmt.Errorf("%w %q", ErrUnknownChannel, name)
 		}
-		current, err := viewers.Get(ctx, viewerID)
-		if err == nil && (current.Revision != revocation.Revision || !entry.Value.RecordGrant() && !current.Exists()) {
-			err = errNothingToReadmit
+		if !entry.Value.RecordGrant() {
+			return entry.Value, errNoGrantToRecord
 		}
-		return entry.Value, err
-	}, func(_ Entry[Channel], channel Channel) ([]Clause, error) {
-		catalogWrite, err := c.catalog.BuildPut(name, channel.buildCatalogEntry())
-		return []Clause{viewers.BuildCondition(viewerID, revocation.Revision), viewers.BuildDeletion(viewerID), catalogWrite}, err
+		return entry.Value, nil
 	})
-	if errors.Is(err, errNothingToReadmit) {
-		return nil
+	if err == nil || errors.Is(err, errNoGrantToRecord) {
+		_, err = viewers.CompareAndDelete(ctx, viewerID, revocation.Revision)
 	}
 	return err
 }
