@@ -949,7 +949,7 @@ components:
                   created_at: { type: string, format: date-time }
                   key_hashes: { type: array, items: { type: string } }
                   lacks_later_states: { type: boolean }
-                  has_grant: { type: boolean }
+                  grants: { type: object, properties: { resumed: { type: boolean }, made_public: { type: boolean }, readmission: { type: boolean }, key_hashes: { type: array, items: { type: string } } } }
                   inherited: { type: object, properties: { suspended: { type: boolean }, private: { type: boolean }, viewer_revision: { type: integer } } }
                   changed: { type: boolean }
               stream_keys:
@@ -1012,7 +1012,7 @@ components:
         renamed_names: { type: array, items: { type: string }, description: Channels that were not restored because one of another name has their ID }
         suspended_names: { type: array, items: { type: string }, description: "Restored channels that were, or may have been, suspended after the backup" }
         restricted_names: { type: array, items: { type: string }, description: "Channels that a recovery has made private or left without a stream key of the backup" }
-        conflicting_names: { type: array, items: { type: string }, description: "Channels that did not get the restrictions from after the backup, because access has been granted since their restore" }
+        conflicting_names: { type: array, items: { type: string }, description: "Channels that lack a restriction from after the backup, because it has been lifted since their restore" }
         drained_regions: { type: array, items: { type: string }, description: Regions that a recovery has left drained }
         skipped_revocation_count: { type: integer, description: "Revoked certificates of another CA, or without a valid signature in the archive, which were not restored" }
         access_log_error: { type: string, description: Why the archive has not supplied all suspensions and revocations that followed the backup }

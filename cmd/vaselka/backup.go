@@ -68,7 +68,7 @@ func newRestoreCommand(options *adminOptions) *cobra.Command {
 				fmt.Fprintf(output, "%s is private or lacks a stream key of the backup, because that changed or may have after the backup\n", name)
 			}
 			for _, name := range result.ConflictingNames {
-				fmt.Fprintf(output, "%s was restricted after the backup, but was not changed, because access has been granted since its restore; check its settings, stream keys and revoked viewers\n", name)
+				fmt.Fprintf(output, "%s was restricted after the backup, but in part was not changed, because access has been granted since its restore; check its settings, stream keys and revoked viewers\n", name)
 			}
 			for _, name := range result.DrainedRegions {
 				fmt.Fprintf(output, "region %s is drained, as it was before the recovery; \"vaselka region resume %[1]s\" ends that\n", name)

@@ -20,7 +20,7 @@ func TestRepeatedRestoreNamesAndSparesChannelsWithALaterGrant(t *testing.T) {
 	memnet.RunTest(t, func(t *testing.T) {
 		store, ctx := archivetest.NewMemoryStore(), t.Context()
 		original := startLoggingFixture(t, store)
-		keys, _ := original.provisionPublicChannels(t, "resumed", "public", "key", "earlier-viewer", "later-viewer", "labeled")
+		keys, _ := original.provisionPublicChannels(t, "resumed", "public", "key", "earlier-viewer", "later-viewer", "labeled", "unchanged")
 		revokeViewer := func(name string) {
 			require.NoError(t, original.Channels.RevokeViewers(ctx, name, keys[name].ChannelID, []string{"ann"}, time.Now().Add(time.Hour)))
 		}
@@ -30,6 +30,11 @@ func TestRepeatedRestoreNamesAndSparesChannelsWithALaterGrant(t *testing.T) {
 		original.setAccess(t, "resumed", true, true)
 		original.setAccess(t, "labeled", true, true)
 		original.setAccess(t, "public", false, false)
+		original.setAccess(t, "unchanged", false, true)
+		revokeViewer("unchanged")
+		for _, name := range []string{"public", "unchanged"} {
+			require.NoError(t, original.client.RevokeKey(ctx, name, keys[name].KeyID))
+		}
 		require.NoError(t, original.client.RevokeKey(ctx, "key", keys["key"].KeyID))
 
 		time.Sleep(time.Second)
@@ -38,15 +43,23 @@ func TestRepeatedRestoreNamesAndSparesChannelsWithALaterGrant(t *testing.T) {
 		result, err := recovered.client.RestoreBackup(ctx, backup)
 		require.NoError(t, err)
 		require.NotEmpty(t, result.AccessLogError)
+		// The operator repeats some restrictions, and lifts them.
+		recovered.setAccess(t, "resumed", true, true)
+		recovered.setAccess(t, "public", false, false)
+		require.NoError(t, recovered.client.RevokeKey(ctx, "key", keys["key"].KeyID))
+		require.NoError(t, recovered.Channels.RevokeViewers(ctx, "later-viewer", keys["later-viewer"].ChannelID, []string{"ann"}, time.Now().Add(time.Hour)))
 		for name, patch := range map[string]admin.SettingsPatch{
 			"resumed": {IsSuspended: new(false)}, "public": {IsPublic: new(true)}, "labeled": {Labels: &metadata.Labels{"seller": "7"}},
+			"unchanged": {IsSuspended: new(false), IsPublic: new(true)},
 		} {
 			_, err = recovered.client.UpdateSettings(ctx, name, patch)
 			require.NoError(t, err)
 		}
-		_, err = recovered.client.CreateKey(ctx, "key", admin.CreateKeyRequest{StreamKey: keys["key"].StreamKey})
-		require.NoError(t, err)
-		for _, name := range []string{"earlier-viewer", "later-viewer"} {
+		for _, name := range []string{"key", "unchanged"} {
+			_, err = recovered.client.CreateKey(ctx, name, admin.CreateKeyRequest{StreamKey: keys[name].StreamKey})
+			require.NoError(t, err)
+		}
+		for _, name := range []string{"earlier-viewer", "later-viewer", "unchanged"} {
 			require.NoError(t, recovered.Channels.ReadmitViewer(ctx, name, keys[name].ChannelID, "ann"))
 		}
 
@@ -54,14 +67,18 @@ func TestRepeatedRestoreNamesAndSparesChannelsWithALaterGrant(t *testing.T) {
 		recovered.Archive = archive.New(store)
 		result = recovered.restoreCompletely(t, backup)
 		assert.Equal(t, []string{"key", "later-viewer", "public", "resumed"}, result.ConflictingNames)
-		assert.Equal(t, []string{"labeled"}, result.SuspendedNames, "labels grant no access")
-		assert.Empty(t, result.RestrictedNames)
+		assert.Equal(t, []string{"labeled", "unchanged"}, result.SuspendedNames, "only a change grants access")
+		assert.Equal(t, []string{"public", "unchanged"}, result.RestrictedNames)
+		assert.Empty(t, recovered.readChannel(t, "public").StreamKeys, "a grant spares no other restriction")
+		assert.Empty(t, recovered.readChannel(t, "unchanged").StreamKeys)
+		assert.False(t, recovered.readChannel(t, "unchanged").Settings.IsPublic)
 		assert.False(t, recovered.readChannel(t, "resumed").Settings.IsSuspended)
 		assert.True(t, recovered.readChannel(t, "public").Settings.IsPublic)
 		assert.True(t, recovered.readChannel(t, "key").AcceptsStreamKey(keys["key"].StreamKey))
 		viewers, err := recovered.Channels.ListRevokedViewers(ctx, 0)
 		require.NoError(t, err)
-		assert.Empty(t, viewers)
+		require.Len(t, viewers, 1)
+		assert.Equal(t, keys["unchanged"].ChannelID, viewers[0].ChannelID)
 	})
 }
 

@@ -129,11 +129,10 @@ func (a *API) createKey(request *http.Request, body admin.CreateKeyRequest) (adm
 		return admin.IssuedKey{}, err
 	}
 	err = a.updateKeys(request, func(channel *metadata.Channel, keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
-		if channel.Origin != nil && slices.Contains(channel.Origin.KeyHashes, key.SHA256) {
-			channel.RecordGrant()
-		}
 		if index := slices.IndexFunc(keys, func(other metadata.StreamKey) bool { return other.SHA256 == key.SHA256 }); index >= 0 {
 			key = keys[index] // With a new CreatedAt, a recovery would take it for a revoked key.
+		} else {
+			channel.RecordGrants(metadata.AccessGrants{KeyHashes: []string{key.SHA256}})
 		}
 		keys = slices.DeleteFunc(keys, func(other metadata.StreamKey) bool { return body.RevokesOthers || other.SHA256 == key.SHA256 })
 		if len(keys) >= maxKeyCount {

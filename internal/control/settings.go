@@ -35,6 +35,7 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 		}
 		entry.Value = mergeStoredChannel(entry, stored)
 		settings, revisions := &entry.Value.Settings, &entry.Value.RetentionRevisions
+		previous := *settings
 		assignIfSet(&settings.Ladder, patch.Ladder)
 		assignIfSet(&settings.IsPassThrough, patch.IsPassThrough)
 		assignIfSet(&settings.SourceDelaySeconds, patch.SourceDelaySeconds)
@@ -46,9 +47,7 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 		assignWithRevision(&settings.ThinnedRung, &revisions.ThinnedRung, patch.ThinnedRung)
 		assignIfSet(&settings.IsSuspended, patch.IsSuspended)
 		assignIfSet(&settings.Region, patch.Region)
-		if patch.IsPublic != nil && *patch.IsPublic || patch.IsSuspended != nil && !*patch.IsSuspended {
-			entry.Value.RecordGrant()
-		}
+		entry.Value.RecordGrants(metadata.AccessGrants{IsResumed: previous.IsSuspended && !settings.IsSuspended, IsMadePublic: !previous.IsPublic && settings.IsPublic})
 		entry.Value.RecordAccessSettings(patch.IsSuspended != nil, patch.IsPublic != nil)
 		if patch.Labels != nil {
 			state, err := a.readState(request.Context(), entry.Key)

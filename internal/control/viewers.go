@@ -108,7 +108,7 @@ func (a *API) listRevokedViewers(request *http.Request, _ noBody) (list admin.Re
 func (a *API) restoreRevokedViewers(ctx context.Context, viewers []metadata.RevokedViewer, backup metadata.ChannelBackup) error {
 	existingIDs := map[uint64]bool{}
 	for _, entry := range a.Channels.ListCached() {
-		existingIDs[entry.Value.ID] = !entry.Value.LacksLaterStatesOf(backup) || entry.Value.Origin.HasGrant
+		existingIDs[entry.Value.ID] = !entry.Value.LacksLaterStatesOf(backup) || entry.Value.Origin.Grants.HasReadmission
 	}
 	viewers = slices.DeleteFunc(slices.Clone(viewers), func(viewer metadata.RevokedViewer) bool { return existingIDs[viewer.ChannelID] })
 	return a.Channels.RestoreRevokedViewers(ctx, viewers)

@@ -48,7 +48,7 @@ type RestoreOutcome struct {
 	SuspendedNames []string
 	// RestrictedNames have been made private, or have lost a stream key, by ChannelBackup.LaterStates.
 	RestrictedNames []string
-	// ConflictingNames have not got the restrictions of ChannelBackup.LaterStates, because of BackupOrigin.HasGrant.
+	// ConflictingNames lack some restriction of ChannelBackup.LaterStates, because of BackupOrigin.Grants.
 	ConflictingNames []string
 }
 
@@ -98,8 +98,8 @@ type BackupOrigin struct {
 	IsChanged bool `json:"changed,omitempty"`
 	// LacksLaterStates is ChannelBackup.LacksLaterStates of the backup's last restore.
 	LacksLaterStates bool `json:"lacks_later_states,omitempty"`
-	// HasGrant reports that an operator has granted access while LacksLaterStates was set. That is newer than those states.
-	HasGrant bool `json:"has_grant,omitempty"`
+	// Grants has what an operator has granted while LacksLaterStates was set. That is newer than those states.
+	Grants AccessGrants `json:"grants,omitzero"`
 	// Inherited has the restrictions that the restore has given the channel, and that no operator has set since.
 	Inherited InheritedRestrictions `json:"inherited,omitzero"`
 }
@@ -225,7 +225,7 @@ func (s restoreState) selectMissing(backup ChannelBackup) (missing []*restoredCh
 			channel.Origin.Inherited = InheritedRestrictions{channel.Settings.IsSuspended, !channel.Settings.IsPublic, viewerRevisions[channel.ID]}
 		}
 		if channel.LacksLaterStatesOf(backup) {
-			channel = backup.completeChannel(channel, backup.Channels[name].StreamKeys)
+			channel, _ = backup.completeChannel(channel, backup.Channels[name].StreamKeys)
 		}
 		if viewerRevisions[channel.ID] != 0 {
 			channel.RevocationID = GenerateRevocationID()

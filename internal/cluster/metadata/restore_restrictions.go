@@ -3,31 +3,46 @@ package metadata
 import (
 	"context"
 	"errors"
+	"reflect"
 	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
 
-var (
-	errChannelReplaced = errors.New("the channel has been deleted or completed during the restore")
-	errChannelHasGrant = errors.New("access to the channel has been granted since its restore")
-)
+var errChannelReplaced = errors.New("the channel has been deleted or completed during the restore")
+
+// AccessGrants names the restrictions that an operator has lifted.
+type AccessGrants struct {
+	IsResumed      bool `json:"resumed,omitempty"`
+	IsMadePublic   bool `json:"made_public,omitempty"`
+	HasReadmission bool `json:"readmission,omitempty"`
+	// KeyHashes are those of BackupOrigin.KeyHashes that have been revoked and added again.
+	KeyHashes []string `json:"key_hashes,omitempty"`
+}
 
 // LacksLaterStatesOf reports whether a restore of backup has created the channel without all of ChannelBackup.LaterStates.
 func (c Channel) LacksLaterStatesOf(backup ChannelBackup) bool {
 	return c.Origin != nil && c.Origin.LacksLaterStates && c.Origin.CreatedAt.Equal(backup.CreatedAt)
 }
 
-// RecordGrant keeps a repeated restore from undoing a grant of access, and reports whether that has changed c.
-func (c *Channel) RecordGrant() bool {
-	if c.Origin == nil || !c.Origin.LacksLaterStates || c.Origin.HasGrant {
+// RecordGrants keeps a repeated restore from undoing grants, and reports whether that has changed c.
+func (c *Channel) RecordGrants(grants AccessGrants) bool {
+	if c.Origin == nil || !c.Origin.LacksLaterStates {
 		return false
 	}
-	origin := *c.Origin
-	origin.HasGrant = true
+	origin, previous := *c.Origin, c.Origin.Grants
+	origin.Grants = AccessGrants{
+		IsResumed: previous.IsResumed || grants.IsResumed, IsMadePublic: previous.IsMadePublic || grants.IsMadePublic,
+		HasReadmission: previous.HasReadmission || grants.HasReadmission,
+	}
+	for _, hash := range origin.KeyHashes {
+		if slices.Contains(previous.KeyHashes, hash) || slices.Contains(grants.KeyHashes, hash) {
+			origin.Grants.KeyHashes = append(origin.Grants.KeyHashes, hash)
+		}
+	}
 	c.Origin = &origin
-	return true
+	return !reflect.DeepEqual(previous, origin.Grants)
 }
 
 // RecordAccessSettings makes the settings that an operator has set this history's own, also if their values are the same.
@@ -40,37 +55,48 @@ func (c *Channel) RecordAccessSettings(setsSuspension, setsPrivacy bool) {
 	}
 }
 
-// completeChannel returns a channel for which LacksLaterStatesOf is true with the restrictions that backup now has.
-func (b ChannelBackup) completeChannel(channel Channel, backupKeys []StreamKey) Channel {
+// completeChannel returns a channel for which LacksLaterStatesOf is true with the restrictions that backup now has, and whether its
+// grants have prevented one.
+func (b ChannelBackup) completeChannel(channel Channel, backupKeys []StreamKey) (_ Channel, hasConflict bool) {
 	origin := *channel.Origin
 	origin.LacksLaterStates = b.LacksLaterStates
 	channel.Origin = &origin
-	return applyRestrictions(channel, backupKeys, b.LaterStates[channel.ID])
+	grants, restricted := origin.Grants, applyRestrictions(channel, backupKeys, b.LaterStates[channel.ID])
+	if !grants.IsResumed {
+		channel.Settings.IsSuspended = restricted.Settings.IsSuspended
+	}
+	if !grants.IsMadePublic {
+		channel.Settings.IsPublic = restricted.Settings.IsPublic
+	}
+	channel.StreamKeys = slices.DeleteFunc(slices.Clone(channel.StreamKeys), func(key StreamKey) bool {
+		return !slices.Contains(restricted.StreamKeys, key) && !slices.Contains(grants.KeyHashes, key.SHA256)
+	})
+	return channel, channel.Settings.IsSuspended != restricted.Settings.IsSuspended || hasLostAccess(channel, restricted) ||
+		grants.HasReadmission && b.hasLaterViewers(channel.ID)
+}
+
+func (b ChannelBackup) hasLaterViewers(id uint64) bool {
+	return slices.ContainsFunc(b.LaterStates[id], func(state AccessState) bool { return len(state.RevokedViewers) > 0 })
 }
 
 // completeChannels restricts those of entries that an earlier restore of backup has created without all later states, and adds them to outcome.
-// It only names one with BackupOrigin.HasGrant.
 func (c *Channels) completeChannels(ctx context.Context, entries []Entry[Channel], backup ChannelBackup, outcome *RestoreOutcome) error {
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(restoreConcurrency)
 	for _, listed := range entries {
-		states := backup.LaterStates[listed.Value.ID]
-		if !listed.Value.LacksLaterStatesOf(backup) || backup.LacksLaterStates && len(states) == 0 {
+		if !listed.Value.LacksLaterStatesOf(backup) || backup.LacksLaterStates && len(backup.LaterStates[listed.Value.ID]) == 0 {
 			continue
 		}
 		group.Go(func() error {
 			var previous, channel Channel
-			hasRevokedViewers := slices.ContainsFunc(states, func(state AccessState) bool { return len(state.RevokedViewers) > 0 })
+			var hasConflict bool
 			_, err := c.Update(ctx, listed.Key, func(entry Entry[Channel]) (Channel, error) {
 				if previous = entry.Value; previous.ID != listed.Value.ID || !previous.LacksLaterStatesOf(backup) {
 					return previous, errChannelReplaced
 				}
-				channel = backup.completeChannel(previous, backup.findStreamKeys(listed.Key, previous.ID))
-				if previous.Origin.HasGrant {
-					return previous, errChannelHasGrant
-				}
-				if channel.RevocationID != 0 || hasRevokedViewers {
+				channel, hasConflict = backup.completeChannel(previous, backup.findStreamKeys(listed.Key, previous.ID))
+				if channel.RevocationID != 0 || backup.hasLaterViewers(channel.ID) {
 					channel.RevocationID = GenerateRevocationID()
 				}
 				return channel, nil
@@ -80,15 +106,11 @@ func (c *Channels) completeChannels(ctx context.Context, entries []Entry[Channel
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			isSuspended, isRestricted := previous.Settings.IsSuspended != channel.Settings.IsSuspended, hasLostAccess(previous, channel)
-			if !errors.Is(err, errChannelHasGrant) {
-				outcome.addRestrictions(listed.Key, isSuspended, isRestricted)
-				return err
-			}
-			if isSuspended || isRestricted || hasRevokedViewers {
+			outcome.addRestrictions(listed.Key, previous.Settings.IsSuspended != channel.Settings.IsSuspended, hasLostAccess(previous, channel))
+			if hasConflict {
 				outcome.ConflictingNames = append(outcome.ConflictingNames, listed.Key)
 			}
-			return nil
+			return err
 		})
 	}
 	return group.Wait()

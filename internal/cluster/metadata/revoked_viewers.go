@@ -117,14 +117,14 @@ func (c *Channels) IsViewerRevoked(ctx context.Context, channelID uint64, viewer
 func (c *Channels) ReadmitViewer(ctx context.Context, name string, channelID uint64, viewerID string) error {
 	viewers := c.SelectRevokedViewers(channelID)
 	revocation, err := viewers.Get(ctx, viewerID)
-	if err != nil {
+	if err != nil || !revocation.Exists() {
 		return err
 	}
 	_, err = c.Update(ctx, name, func(entry Entry[Channel]) (Channel, error) {
 		if entry.Value.ID != channelID {
 			return entry.Value, fmt.Errorf("%w %q", ErrUnknownChannel, name)
 		}
-		if !entry.Value.RecordGrant() {
+		if !entry.Value.RecordGrants(AccessGrants{HasReadmission: true}) {
 			return entry.Value, errNoGrantToRecord
 		}
 		return entry.Value, nil
