@@ -1012,6 +1012,7 @@ components:
         renamed_names: { type: array, items: { type: string }, description: Channels that were not restored because one of another name has their ID }
         suspended_names: { type: array, items: { type: string }, description: "Restored channels that were, or may have been, suspended after the backup" }
         restricted_names: { type: array, items: { type: string }, description: "Channels that a recovery has made private or left without a stream key of the backup" }
+        names_with_revoked_viewers: { type: array, items: { type: string }, description: "Channels in which a recovery has revoked a viewer whom the backup lacks" }
         conflicting_names: { type: array, items: { type: string }, description: "Channels that lack a restriction from after the backup, because it has been lifted since their restore" }
         drained_regions: { type: array, items: { type: string }, description: Regions that a recovery has left drained }
         skipped_revocation_count: { type: integer, description: "Revoked certificates of another CA, or without a valid signature in the archive, which were not restored" }

@@ -52,7 +52,7 @@ func newRestoreCommand(options *adminOptions) *cobra.Command {
 			return client.RestoreBackupJSON(ctx, backup)
 		},
 		print: func(output io.Writer, result admin.RestoreResult) {
-			changedNames := slices.Sorted(slices.Values(slices.Concat(result.SuspendedNames, result.RestrictedNames)))
+			changedNames := slices.Sorted(slices.Values(slices.Concat(result.SuspendedNames, result.RestrictedNames, result.NamesWithRevokedViewers)))
 			unchangedNames := slices.DeleteFunc(result.ExistingNames, func(name string) bool {
 				_, isChanged := slices.BinarySearch(changedNames, name)
 				return isChanged
@@ -66,6 +66,9 @@ func newRestoreCommand(options *adminOptions) *cobra.Command {
 			}
 			for _, name := range result.RestrictedNames {
 				fmt.Fprintf(output, "%s is private or lacks a stream key of the backup, because that changed or may have after the backup\n", name)
+			}
+			for _, name := range result.NamesWithRevokedViewers {
+				fmt.Fprintf(output, "%s refuses the viewers who were revoked after the backup\n", name)
 			}
 			for _, name := range result.ConflictingNames {
 				fmt.Fprintf(output, "%s was restricted after the backup, but in part was not changed, because access has been granted since its restore; check its settings, stream keys and revoked viewers\n", name)

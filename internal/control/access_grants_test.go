@@ -69,6 +69,7 @@ func TestRepeatedRestoreNamesAndSparesChannelsWithALaterGrant(t *testing.T) {
 		assert.Equal(t, []string{"key", "later-viewer", "public", "resumed"}, result.ConflictingNames)
 		assert.Equal(t, []string{"labeled", "unchanged"}, result.SuspendedNames, "only a change grants access")
 		assert.Equal(t, []string{"public", "unchanged"}, result.RestrictedNames)
+		assert.Equal(t, []string{"unchanged"}, result.NamesWithRevokedViewers)
 		assert.Empty(t, recovered.readChannel(t, "public").StreamKeys, "a grant spares no other restriction")
 		assert.Empty(t, recovered.readChannel(t, "unchanged").StreamKeys)
 		assert.False(t, recovered.readChannel(t, "unchanged").Settings.IsPublic)
@@ -183,7 +184,8 @@ func TestReadmissionReachesTheCopyWithoutAWriteOfItsChannel(t *testing.T) {
 		assert.Equal(t, before.Revision, after.Revision, "concurrent readmissions would conflict")
 
 		recovered := startLoggingFixture(t, store)
-		recovered.restoreCompletely(t, backup)
+		assert.Equal(t, []string{"shop"}, recovered.restoreCompletely(t, backup).NamesWithRevokedViewers)
+		assert.Empty(t, recovered.restoreCompletely(t, backup).NamesWithRevokedViewers, "a complete restore is not applied again")
 		viewers, err := recovered.Channels.ListRevokedViewers(ctx, 0)
 		require.NoError(t, err)
 		require.Len(t, viewers, 1)

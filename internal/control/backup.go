@@ -158,7 +158,7 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	}
 	shards, accessLogErr := a.readLaterAccess(request.Context(), backup)
 	laterStates := selectLaterStates(backup, shards)
-	addLaterRevocations(&backup, shards, laterStates)
+	addLaterRevokedTokens(&backup, shards)
 	channelBackup := metadata.ChannelBackup{
 		Channels: backup.Channels, CreatedAt: backup.CreatedAt, EnforcesTokens: a.TokenKeys != nil, LaterStates: laterStates, LacksLaterStates: accessLogErr != nil,
 		IsOfThisHistory: backup.HistoryID != "" && backup.HistoryID == a.Channels.GetHistoryID(), ReleasedNames: a.collectReleasedNames(backup, laterStates),
@@ -185,7 +185,8 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	if err := a.Channels.RestoreSuspendedIDs(request.Context(), append(suspendedIDs, listLaterSuspendedIDs(backup, laterStates)...)); err != nil {
 		return admin.RestoreResult{}, err
 	}
-	if err := a.restoreRevokedViewers(request.Context(), backup.RevokedViewers, channelBackup); err != nil {
+	namesWithRevokedViewers, err := a.restoreRevokedViewers(request.Context(), backup.RevokedViewers, listLaterRevokedViewers(laterStates), channelBackup)
+	if err != nil {
 		return admin.RestoreResult{}, err
 	}
 	missingOutputs, err := a.selectMissingOutputs(request.Context(), backup)
@@ -197,6 +198,7 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 		RestoredCount: len(backup.Channels) - len(outcome.ExistingNames) - len(outcome.RenamedNames), ExistingNames: append([]string{}, outcome.ExistingNames...),
 		RenamedNames: outcome.RenamedNames, SuspendedNames: outcome.SuspendedNames, DrainedRegions: drainedRegions, MissingOutputs: missingOutputs,
 		RestrictedNames: outcome.RestrictedNames, ConflictingNames: outcome.ConflictingNames, SkippedRevocationCount: skippedRevocationCount,
+		NamesWithRevokedViewers: namesWithRevokedViewers,
 	}
 	if accessLogErr != nil {
 		result.AccessLogError = accessLogErr.Error()

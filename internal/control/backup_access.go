@@ -54,7 +54,7 @@ func selectLaterStates(backup admin.Backup, shards []archive.AccessShard) map[ui
 	return states
 }
 
-func addLaterRevocations(backup *admin.Backup, shards []archive.AccessShard, states map[uint64][]metadata.AccessState) {
+func addLaterRevokedTokens(backup *admin.Backup, shards []archive.AccessShard) {
 	if backup.RevokedTokenHashes == nil {
 		backup.RevokedTokenHashes = map[string][]string{}
 	}
@@ -63,15 +63,19 @@ func addLaterRevocations(backup *admin.Backup, shards []archive.AccessShard, sta
 			backup.RevokedTokenHashes[name] = append(backup.RevokedTokenHashes[name], hashes...)
 		}
 	}
+}
+
+func listLaterRevokedViewers(states map[uint64][]metadata.AccessState) (viewers []metadata.RevokedViewer) {
 	for _, channelStates := range states {
 		for _, state := range channelStates {
 			for _, viewer := range state.RevokedViewers {
 				if media.ValidateViewerID(viewer.ViewerID) == nil {
-					backup.RevokedViewers = append(backup.RevokedViewers, viewer)
+					viewers = append(viewers, viewer)
 				}
 			}
 		}
 	}
+	return viewers
 }
 
 // listLaterSuspendedIDs returns the IDs that backup lacks and that a later state has suspended. archived_id can bring those back.

@@ -105,13 +105,29 @@ func (a *API) listRevokedViewers(request *http.Request, _ noBody) (list admin.Re
 }
 
 // restoreRevokedViewers leaves out the channels that exist, whose viewers may have been readmitted since the backup.
-func (a *API) restoreRevokedViewers(ctx context.Context, viewers []metadata.RevokedViewer, backup metadata.ChannelBackup) error {
+// It returns, in order, the channels that get one of laterViewers which viewers lacks.
+func (a *API) restoreRevokedViewers(ctx context.Context, viewers, laterViewers []metadata.RevokedViewer, backup metadata.ChannelBackup) (names []string, _ error) {
 	existingIDs := map[uint64]bool{}
 	for _, entry := range a.Channels.ListCached() {
 		existingIDs[entry.Value.ID] = !entry.Value.LacksLaterStatesOf(backup) || entry.Value.Origin.Grants.HasReadmission
 	}
-	viewers = slices.DeleteFunc(slices.Clone(viewers), func(viewer metadata.RevokedViewer) bool { return existingIDs[viewer.ChannelID] })
-	return a.Channels.RestoreRevokedViewers(ctx, viewers)
+	isInBackup, hasLaterViewer := map[metadata.RevokedViewer]bool{}, map[uint64]bool{}
+	for _, viewer := range viewers {
+		isInBackup[metadata.RevokedViewer{ChannelID: viewer.ChannelID, ViewerID: viewer.ViewerID}] = true
+	}
+	for _, viewer := range laterViewers {
+		if !isInBackup[metadata.RevokedViewer{ChannelID: viewer.ChannelID, ViewerID: viewer.ViewerID}] {
+			hasLaterViewer[viewer.ChannelID] = !existingIDs[viewer.ChannelID]
+		}
+	}
+	for name, channel := range backup.Channels {
+		if hasLaterViewer[channel.ID] {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	viewers = slices.DeleteFunc(slices.Concat(viewers, laterViewers), func(viewer metadata.RevokedViewer) bool { return existingIDs[viewer.ChannelID] })
+	return names, a.Channels.RestoreRevokedViewers(ctx, viewers)
 }
 
 // ReclaimRevocations deletes the revocations that have outlasted their tokens, until ctx ends.

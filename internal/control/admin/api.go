@@ -235,6 +235,8 @@ type RestoreResult struct {
 	SuspendedNames []string `json:"suspended_names,omitempty"`
 	// RestrictedNames lists the channels that were made private, or lost a stream key, after the backup, and so have now.
 	RestrictedNames []string `json:"restricted_names,omitempty"`
+	// NamesWithRevokedViewers lists the channels in which a viewer was revoked after the backup, and so is now.
+	NamesWithRevokedViewers []string `json:"names_with_revoked_viewers,omitempty"`
 	// ConflictingNames lists the channels that lack restrictions from after the backup, because access has been granted since their restore.
 	ConflictingNames []string `json:"conflicting_names,omitempty"`
 	// DrainedRegions lists the regions that a recovery has left drained.
