@@ -11,9 +11,21 @@
 Not every write counts as a grant: a change of labels or a new key would then cancel a takedown, or keep a leaked key valid.
 A time of whole seconds is not given back, because it could stand for another, revoked key of that second.
 
-**Cost.** A readmission takes two more reads, and causes a write of the copy. A channel grows by up to 0.5 kB (calculated).
+**Cost.** A channel grows by up to 0.5 kB (calculated).
 
 **Tests.** `TestRepeatedRestoreNamesAndSparesChannelsWithALaterGrant` and `TestRecoveryKeepsAccessThatWasRevokedAndGrantedAgain`.
+
+## The first two fixes' own bugs
+
+An independent test of the operator's tools found both.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With 64 clients, 177 of 1,500 readmissions got 503 in a healthy cluster, and all took 42.9 s. | Each swapped the channel, so they conflicted. | The copy follows a cache of the revoked viewers, and a readmission leaves the channel alone. The same run has no failure, and takes 2.1 s. The previous release's readmissions now reach the copy too. |
+| After an incomplete restore, a `PATCH` that changed nothing cancelled a later takedown, and any grant kept a leaked key valid. | One flag stood for every request that could grant something. | `AccessGrants` records each restriction that was really lifted, and only that one is spared. |
+
+Sending readmissions through the revocations' queue was rejected: its 100 ms between writes would limit a sequential client to ten a second. The cache costs each control node what it costs an edge, up to 100,000 entries.
+The tests are `TestReadmissionReachesTheCopyWithoutAWriteOfItsChannel`, and the first one above, in which the operator now repeats each restriction before lifting it.
 
 ## A mistaken restore restricted the next recovery
 
@@ -29,6 +41,6 @@ The tests are `TestMistakenRestorePassesOnOnlyItsOwnRestrictions` and `TestRecov
 ## What remains
 
 - A channel that the operator deletes in the mistaken history returns suspended.
-- A recovery names no channel for its revoked viewers.
-- Keys with the fifth release's times, and keys that four later revocations have displaced, are still dropped. That release's readmissions reach the copy only with the channel's next write.
-- Each revocation or readmission lists and copies all of its channel's revoked viewers. With 9,000, the independent test measured 2.56 and 2.61 s of CPU time for 50 revocations, against 0.63 s before the copy (one run).
+- After an incomplete restore, one readmission spares all of its channel's later revoked viewers. The restore names that channel.
+- Keys with the fifth release's times, and keys that four later revocations have displaced, are still dropped.
+- Each revocation or readmission copies all of its channel's revoked viewers. With 9,000, the independent test measured 2.56 and 2.61 s of CPU time for 50 revocations, against 0.63 s before the copy (one run), when the list was still read from etcd.
