@@ -29,7 +29,30 @@ type frameDates struct {
 	// A connection's first batch, which arrived at firstBatchTime, was sent after acceptanceTime. That gives maxDateOffset.
 	acceptanceTime, firstBatchTime time.Time
 	maxDateOffset                  time.Duration
+	offsetFilter                   offsetFilter
 	dateShift
+}
+
+// maxOffsetJitter exceeds the differences between the date offsets of frames that have not waited, which their tracks cause.
+const maxOffsetJitter = 2 * time.Second
+
+// offsetFilter ignores a sudden fall of a session's date offset until it lasts. Frames that have waited in a socket cause one for
+// any length of a pause, and they may be the session's last.
+type offsetFilter struct {
+	offset time.Duration
+	// updateTime is zero until the first offset. fallDuration is the time for which lower offsets have kept arriving.
+	updateTime   time.Time
+	fallDuration time.Duration
+}
+
+// addOffset returns the offset to use after a frame that arrived at now has given offset.
+func (f *offsetFilter) addOffset(offset time.Duration, now time.Time) time.Duration {
+	f.fallDuration += min(now.Sub(f.updateTime), media.PartTarget)
+	if f.updateTime.IsZero() || offset > f.offset-maxOffsetJitter || f.fallDuration > maxTransitDelay {
+		f.offset, f.fallDuration = offset, 0
+	}
+	f.updateTime = now
+	return f.offset
 }
 
 // RecordAcceptance is called for each connection of the current session. helloDate is when an ingest node sent its hello,
@@ -52,9 +75,9 @@ func (d *frameDates) removeTransitDelay(offset time.Duration, now time.Time) tim
 		d.firstBatchTime, d.maxDateOffset = now, offset+now.Sub(d.acceptanceTime)
 	}
 	if expected := min(d.maxDateOffset, 0); offset < expected && offset > expected-maxTransitDelay {
-		return expected
+		offset = expected
 	}
-	return offset
+	return d.offsetFilter.addOffset(offset, now)
 }
 
 // SetSourceDelay declares the source delay of the current session's next frames. Zero means that it is unknown. hasDates

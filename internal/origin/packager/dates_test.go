@@ -97,6 +97,37 @@ func TestTransitFromAnIngestNodeIsNotTakenForClockSkew(t *testing.T) {
 	require.Equal(t, s.now, s.packager.ConvertToDate(s.now))
 }
 
+func TestFramesThatWaitedInASocketDoNotBackdateADeal(t *testing.T) {
+	for _, skew := range []time.Duration{0, -time.Hour, time.Hour} {
+		for _, pauseDuration := range []time.Duration{12 * time.Second, 25 * time.Second, 5 * time.Minute} {
+			s := newSimulator(t, getDefaultSettings())
+			s.clockOffset = skew
+			s.packager.SetSourceDelay(media.SourceDelay{Duration: uplinkDelay}, true)
+			s.runFor(3 * time.Second)
+			s.now = s.now.Add(pauseDuration)
+			for range 30 { // These frames report no age, and the host then leaves.
+				s.step()
+			}
+			s.advanceTo(s.now.Add(15 * time.Second))
+			requestDate := s.now.Add(skew)
+			result, err := s.packager.AddCueCommand(packager.CueCommand{Cue: buildCue("deal")}, s.now)
+			require.NoError(t, err)
+			s.advanceTo(s.now.Add(2 * time.Second))
+			require.NoError(t, result.Err)
+			require.Equal(t, requestDate.Truncate(time.Millisecond), result.Cues[0].StartDate, "skew of %v, and pause of %v", skew, pauseDuration)
+		}
+	}
+}
+
+func TestLastingStepOfTheDatesIsTakenForClockSkew(t *testing.T) {
+	s := newSimulator(t, getDefaultSettings())
+	s.packager.SetSourceDelay(media.SourceDelay{Duration: uplinkDelay}, true)
+	s.runFor(3 * time.Second)
+	s.clockOffset = -time.Minute // The ingest node's machine was suspended, and its monotonic clock has stood still.
+	s.runFor(11 * time.Second)
+	require.Equal(t, s.now.Add(s.clockOffset), s.packager.ConvertToDate(s.now))
+}
+
 func TestWriterWhoseClockIsAheadUsesTheDatesOfTheIngestNode(t *testing.T) {
 	for _, skew := range []time.Duration{1500 * time.Millisecond, 8 * time.Second, time.Hour} {
 		s := newSimulator(t, getDefaultSettings())
