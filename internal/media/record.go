@@ -98,7 +98,7 @@ type Header struct {
 	InitSections [][]byte
 	// Cues holds every revision that runs or has ended within Retention, as of this record.
 	Cues []Cue
-	// Captions holds those that overlap the record, are still to start or have ended or were accepted within Retention, in the order of their starts.
+	// Captions holds those that overlap the record, are still to start or have ended or were accepted within Retention of media time or of the clock, in the order of their starts.
 	Captions []Caption
 	// GapStartDate, in a gap, is the date at which the last part ended. A late host's next frames continue from there.
 	GapStartDate time.Time

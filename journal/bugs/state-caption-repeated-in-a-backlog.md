@@ -21,3 +21,16 @@ A longer retention in media time was rejected: a host whose dates stay late woul
 **Cost.** About 9 bytes for each such caption in a record. A writer of e70ce452 ignores the date. The caption still starts in the backlog, which a viewer may skip.
 
 **Test.** `TestCaptionThatIsAcceptedInABacklogRunsOnce`.
+
+## After a stall of the host's uplink
+
+**Found by** an independent test of the clients. A caption of 3 s got 201 in a stall of 15 s, and its repetition 7 s later was recorded again.
+
+**Cause.** The caption was accepted before its end, so it had no acceptance date, and the backlog then advanced the media time three times as fast as the clock.
+
+**Fix.** Records keep each ID until the clock is 16 s past both the caption's end and its acceptance. The finder's script passed in 2 of 2 runs, and failed beside them without the fix. The test is `TestCaptionOfAStalledUplinkRunsOnce`.
+
+## What remains
+
+A caption whose date falls in such a stall is shown on the gaps of that date, and not on the frames that follow with it (`TestKnownIssueScheduledCaptionIsOnGapsInsteadOfItsLateFrames`). No fix was built.
+While it lists gaps, a writer cannot know whether their frames will come. Holding the caption would lose those of an absent host, and starting it again would show and record it twice.

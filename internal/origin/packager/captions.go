@@ -93,7 +93,8 @@ func (p *Packager) takeCaptions(header *media.Header, now time.Time) (captions [
 				caption.Text = ""
 			}
 			// Media time passes faster than the clock while a backlog is packaged.
-			isRecent := presentDate.Sub(caption.AcceptanceDate).Abs() < media.Retention
+			lastDate := selectLaterTime(caption.AcceptanceDate, caption.StartDate.Add(caption.Duration))
+			isRecent := presentDate.Sub(lastDate) < media.Retention && lastDate.Sub(presentDate) < media.Retention+caption.Duration
 			if !caption.HasStarted || age < media.Retention || isRecent {
 				captions = append(captions, caption)
 			}

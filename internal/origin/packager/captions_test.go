@@ -2,6 +2,7 @@ package packager_test
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,6 +76,46 @@ func TestCaptionThatIsAcceptedInABacklogRunsOnce(t *testing.T) {
 		s.runFor(3 * time.Second)
 		require.Empty(t, s.lastRecord().Captions, "pause of %v", pauseDuration)
 	}
+}
+
+// deliverBacklog ends a stall of the uplink, which then carries about three times the stream's rate until it has caught up.
+func (s *simulator) deliverBacklog() {
+	for s.isStalled = true; s.sentCount < len(s.unacknowledged); {
+		s.step()
+		for count := 0; count < 3*(s.rungCount+2) && s.sentCount < len(s.unacknowledged); count++ {
+			s.deliverEntry()
+		}
+	}
+	s.isStalled = false
+}
+
+func TestCaptionOfAStalledUplinkRunsOnce(t *testing.T) {
+	s, command := startCaptionedShow(t), newCaption(1, "Linen", 3*time.Second)
+	s.stallUplink(15 * time.Second)
+	s.isStalled = true
+	accepted := s.runCaption(command).Accepted
+	s.deliverBacklog()
+	s.runFor(accepted.StartDate.Add(accepted.Duration + media.Retention - time.Second).Sub(s.now))
+	require.Equal(t, accepted, s.runCaption(command).Accepted)
+	s.runFor(2 * time.Second)
+	require.Empty(t, s.lastRecord().Captions)
+}
+
+func TestKnownIssueScheduledCaptionIsOnGapsInsteadOfItsLateFrames(t *testing.T) {
+	s, command := startCaptionedShow(t), newCaption(1, "Linen", time.Second)
+	command.StartDate = s.now.Add(6 * time.Second).Truncate(time.Millisecond)
+	require.NoError(t, s.runCaption(command).Err)
+	s.stallUplink(15 * time.Second)
+	s.deliverBacklog()
+	require.True(t, slices.ContainsFunc(s.outputs, func(output packager.Output) bool {
+		return output.Record.Kind == media.KindPart && output.Record.CaptureDate.Sub(command.StartDate).Abs() < media.PartTarget
+	}), "the caption's frames must be published")
+	for _, output := range s.outputs {
+		if len(media.ListDisplayedCaptions(output.Record)) > 0 {
+			require.Equal(t, media.KindGap, output.Record.Kind, "if the caption is on its frames, make this test assert that")
+		}
+	}
+	t.Skip("expected failure of MEDIA-603: no part has the caption")
 }
 
 func TestCaptionStartsAtItsDateOrWithTheNextRecord(t *testing.T) {

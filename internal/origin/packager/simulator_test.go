@@ -209,11 +209,15 @@ func (s *simulator) writeFrame(frame media.Frame, index int, captureTime time.Ti
 
 func (s *simulator) deliverEntries() {
 	for !s.isStalled && s.sentCount < len(s.unacknowledged) {
-		next := s.unacknowledged[s.sentCount]
-		s.sentCount++
-		require.NoError(s.t, s.packager.AddFrame(next.number, &next.frame, s.now.Sub(next.writeTime), s.now))
-		s.collectOutputs()
+		s.deliverEntry()
 	}
+}
+
+func (s *simulator) deliverEntry() {
+	next := s.unacknowledged[s.sentCount]
+	s.sentCount++
+	require.NoError(s.t, s.packager.AddFrame(next.number, &next.frame, s.now.Sub(next.writeTime), s.now))
+	s.collectOutputs()
 }
 
 func (s *simulator) collectOutputs() {
