@@ -329,7 +329,7 @@ func (w *Writer) isStalled() bool {
 	if w.awaitsDistantSuccessor() {
 		return false
 	}
-	if w.node.starvation.isFailure {
+	if w.node.starvation.isFailure || w.isCutOff() {
 		return true
 	}
 	if silence := w.measureQuorumSilence(); silence > failureTimeout || silence > suspicionTimeout && !w.canReplaceStores() {
@@ -337,6 +337,17 @@ func (w *Writer) isStalled() bool {
 	}
 	return w.uncommittedCount() > 0 &&
 		w.node.measureSilence(max(w.node.congestion.committedAt, w.queuedRecord(w.committedCount).appendedAt)) > ProgressTimeout && !w.isWaitingForCPU()
+}
+
+// isCutOff reports whether a partition has ended the writer's lease. More CPU time would not renew it, and a successor may exist already.
+func (w *Writer) isCutOff() bool {
+	n := w.node
+	isSilent := func(f *follower) bool { return w.measureSilence(f) > failureTimeout }
+	isExpired := func(leaseEnd time.Duration) bool {
+		return n.measureSilence(n.allowForLateGrants(leaseEnd)) > suspicionTimeout
+	}
+	return n.isRegionCutOff() && isExpired(w.findRegionLeaseEnd()) ||
+		!n.areStatesFresh() && slices.ContainsFunc(w.followers[1:], isSilent) && isExpired(w.findLeaseEnd())
 }
 
 // canReplaceStores reports whether the writer reaches peers and etcd, and no other node has begun to take over.

@@ -261,3 +261,54 @@ func TestMovingShortageEvictsNoStore(t *testing.T) {
 		require.Less(t, result.takeoverCount, len(w.shows)*3/2)
 	})
 }
+
+// stallRepeatedly makes the process of h announce a delay, as under a CPU quota.
+func (h *host) stallRepeatedly() {
+	const stall = 80 * time.Millisecond
+	h.process.processor.stalledUntil = h.world.now + stall
+	h.world.schedule(2*stall, h.stallRepeatedly)
+}
+
+// acquireNow returns the error with which h refuses an encoder of the channel at once, or nil.
+func (h *host) acquireNow(channelName string, channelID uint64) (result error) {
+	h.process.node.Acquire(partlog.AcquireRequest{Channel: channelName, ChannelID: channelID}, func(_ *partlog.Writer, err error) { result = err })
+	return result
+}
+
+func TestStallingWriterOfARegionThatIsCutOffRefusesItsEncoder(t *testing.T) {
+	forEachRegionalWorld(t, 3, func(w *world) {
+		c := w.channels[0]
+		writer := c.listMembers()[0]
+		writer.process.sampleQueueDelay(0)
+		writer.stallRepeatedly()
+		w.runUntil(w.now + 5*time.Second)
+		require.Positive(t, writer.process.node.GetAnnouncedDelay())
+		require.Equal(t, writer, c.listMembers()[0])
+		w.cutOffRegion(w.listRegionHosts(0), time.Minute, true, true)
+		w.runUntil(w.now + 2*time.Second)
+		require.ErrorIs(t, writer.acquireNow(c.name, c.id), partlog.ErrRegionCutOff)
+	})
+}
+
+func TestStallingWriterThatIsCutOffWithOneStoreRefusesItsEncoder(t *testing.T) {
+	t.Parallel()
+	w := startIdleWorld(1, maxHostCount)
+	s := w.shows[len(w.shows)-1]
+	writer := w.findWriterHost(s)
+	writer.stallRepeatedly()
+	w.runUntil(w.now + 5*time.Second)
+	require.Positive(t, writer.process.node.GetAnnouncedDelay())
+	require.Equal(t, writer, w.findWriterHost(s))
+	inside := []*host{writer, w.findHost(s.state.Members[1].Name)}
+	w.blockEtcd(inside, time.Minute)
+	for _, h := range w.hosts {
+		for _, other := range inside {
+			if !slices.Contains(inside, h) {
+				w.blockLink(h, other, time.Minute)
+				w.blockLink(other, h, time.Minute)
+			}
+		}
+	}
+	w.runUntil(w.now + 2500*time.Millisecond)
+	require.ErrorContains(t, writer.acquireNow(s.name, s.id), "cannot commit")
+}
