@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -191,4 +192,24 @@ func TestReadmissionReachesTheCopyWithoutAWriteOfItsChannel(t *testing.T) {
 		require.Len(t, viewers, 1)
 		assert.Equal(t, "bob", viewers[0].ViewerID)
 	})
+}
+
+func TestKnownIssueRecoveryAfterARollbackAppliesAStaleCopy(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		store, original := archivetest.NewMemoryStore(), newFixture(t)
+		original.Archive = archive.New(store)
+		original.provisionPublicChannels(t, "shop")
+		original.setAccess(t, "shop", true, true)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		original.RunAccessCopier(ctx)
+		original.setAccess(t, "shop", true, false)
+		_, backup := original.provisionPublicChannels(t)
+		backup.Revision = 0 // The fifth release writes none.
+		require.Equal(t, []string{"shop"}, startLoggingFixture(t, store).restoreCompletely(t, backup).SuspendedNames)
+	})
+	if !t.Failed() {
+		t.Skip("expected failure of HANG-609: the channel has a suspension that was lifted before the backup")
+	}
 }

@@ -40,7 +40,10 @@ The tests are `TestMistakenRestorePassesOnOnlyItsOwnRestrictions` and `TestRecov
 
 ## What remains
 
+- After all control nodes have returned to the fifth release, nobody updates the copy, and that release's backup has no revision. A recovery applies the stale copy (`TestKnownIssueRecoveryAfterARollbackAppliesAStaleCopy`).
+  Such a backup can have the same channels whether it precedes the upgrade, when the copy must apply, or follows the rollback. Only its `created_at` differs, which one clock has written.
+  Comparing that with the copy's time was rejected: a clock that was ahead would then lift a takedown silently, whereas now the restore restricts too much, and names those channels.
 - A channel that the operator deletes in the mistaken history returns suspended.
 - After an incomplete restore, one readmission spares all of its channel's later revoked viewers. The restore names that channel.
 - Keys with the fifth release's times, and keys that four later revocations have displaced, are still dropped.
-- Each revocation or readmission copies all of its channel's revoked viewers. With 9,000, the independent test measured 2.56 and 2.61 s of CPU time for 50 revocations, against 0.63 s before the copy (one run), when the list was still read from etcd.
+- Each revocation or readmission copies all of its channel's revoked viewers. With 9,000, 50 revocations take 1.47 s of CPU time. They took 3.32 s when the list was read from etcd, and 0.63 s on another day before the copy (one run each).
