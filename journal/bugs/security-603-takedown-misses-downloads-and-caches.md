@@ -44,3 +44,6 @@
 
 A CDN that does not verify `/cdn/private/*`, such as CloudFront with its behaviors in the wrong order, sends the edge the same request as one that does. Only viewers with a token learn that path's key, but it then works until the playback key is removed.
 Each tier still adds 10 s to a takedown, which is the price of needing no purge.
+
+A prefix for private channels outside `/cdn/` would make the order of CloudFront's behaviors irrelevant. It was not built: each existing distribution would answer its private viewers with errors from the first upgraded router on,
+and could not be tested against the vendor.
