@@ -20,7 +20,20 @@ which about doubles its share of etcd's history.
 ## What remains
 
 **A first bid is overtaken** (`TestKnownIssueFirstBidThroughAFarControlNodeIsOvertaken`). It gets 409 and has no effect, and the lot has the price that it would have had. To apply it, the writer must hold each near
-bid until every control node has said that it has no earlier one, whether or not that node is in use. That adds the farthest one-way delay to every bid of every lot, and up to 500 ms whenever one falls silent, so it was not built.
+bid until every control node has said that it has no earlier one, whether or not that node is in use. That adds the farthest one-way delay to every bid of every lot, and up to 500 ms whenever one falls silent.
+No protocol avoids that wait: until one delay has passed, a run with an earlier far bid and one without look the same to the writer.
+
+It was tried by having the far node list the cues every 10 s, after which the writer awaits it. That ran the admin API and the origins on a fake clock, with a round trip of 200 ms:
+
+| | As it is | The far node is always awaited |
+|---|---|---|
+| Its first bid, 50, 100 or 200 ms before a near one | 409 | 200 |
+| The same, 400 to 1,200 ms before | 200 | 200 |
+| Answer to a near bid, median and maximum of 40 | 200 and 297 ms | 252 and 349 ms |
+| The same while the far node's link stalls for 400 ms | 200 and 297 ms | 631 and 734 ms |
+| Answer to a deal's start at the near node, median and maximum of 12 | 201 and 289 ms | 251 and 340 ms |
+
+Every price and deal would be later, and depend on links that it does not use, so that a lower bid gets a revision which the next one replaces at once. It was not made the default. A backend that bids through a far node can make that request itself.
 
 **Bids without a `sequence` are misordered** by a wrong clock on an asymmetric path. No fix exists. Shift one node's clock by *d*, and move *d* of delay from one direction of its link to the other: every message
 then carries the same readings as before, but that node's arrivals have moved by *d* against the others'. The only safe alternative is to refuse all bids within a round trip of each other, which refused a third of them.
