@@ -145,3 +145,38 @@ func TestHLSJSRecipeDetectsTheEndWithoutTheElement(t *testing.T) {
 	harness.WaitForScript(t, page, "globalThis.finalState")
 	assert.Equal(t, "offline", harness.EvaluateScript[string](t, page, "finalState"), "the state in which the session ended")
 }
+
+//ci:extended a round trip must stay below a part's duration
+func TestHLSJSRecipeReturnsToPartsFromAFarEdge(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
+	harness.StartChannel(t, cluster, "shop")
+	page := harness.OpenRecipePage(t, cluster, "shop")
+	require.NoError(t, page.Call(t.Context(), "Network.enable", map[string]any{}, nil))
+	setRoundTrip := func(milliseconds int) {
+		conditions := map[string]any{"offline": false, "latency": milliseconds, "downloadThroughput": -1, "uploadThroughput": -1}
+		require.NoError(t, page.Call(t.Context(), "Network.emulateNetworkConditions", conditions, nil))
+	}
+	setRoundTrip(400)
+	harness.WaitForScript(t, page, "playback.hls?.lowLatencyMode === false && (globalThis.firstSession = playback.hls)")
+	setRoundTrip(120)
+	harness.WaitForScript(t, page, "firstSession.lowLatencyMode && firstSession.config.liveMaxLatencyDuration === 3")
+}
+
+//ci:extended the ended playlist stays for a window
+func TestNativeRecipeDoesNotReplayAnEndedShow(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
+	harness.StartChannel(t, cluster, "shop")
+	page := harness.OpenPage(t, "about:blank")
+	require.NoError(t, page.AddStartScript(t.Context(), "delete globalThis.MediaSource"))
+	require.NoError(t, page.Navigate(t.Context(), harness.ServeExamples(t)+"/hlsjs.html?src="+cluster.PlaybackURL+"/live/shop/index.m3u8"))
+	harness.WaitForScript(t, page, `playback.state === "live" && video.getVideoPlaybackQuality().totalVideoFrames > 90`)
+	require.NoError(t, page.Evaluate(t.Context(), `video.addEventListener("loadedmetadata", () => (globalThis.hasReloaded = true)),
+		video.addEventListener("error", () => (globalThis.hasExpired = globalThis.hasReloaded)),
+		video.addEventListener("playing", () => (globalThis.hasReplayed ||= globalThis.hasReloaded))`, nil))
+	harness.RunChannelCommand(t, cluster, "end", "shop")
+	harness.WaitForScript(t, page, "globalThis.hasExpired")
+	assert.False(t, harness.EvaluateScript[bool](t, page, "Boolean(globalThis.hasReplayed)"))
+	assert.Equal(t, "offline", harness.EvaluateScript[string](t, page, "playback.state"))
+}

@@ -42,6 +42,9 @@ const routerTimeoutMs = 2000;
 const minLiveSeekSeconds = 0.5;
 /** An edge whose first byte takes at most this long is near enough for parts. */
 const maxPartRoundTripMs = 100;
+/** From a farther edge, parts are tried again after this time. It doubles while each attempt fails within maxFailedAttemptMs. */
+const minPartRetryMs = 5000;
+const maxFailedAttemptMs = 15000;
 const watchdogIntervalMs = 100;
 
 export class Playback {
@@ -69,6 +72,10 @@ export class Playback {
   #playhead = 0;
   /** The number of seeks to the live edge since the last frame. */
   #seekCount = 0;
+  /** When #handleLiveSeek last changed the session's settings, or null while they are unchanged. @type {number | null} */
+  #relaxedAt = null;
+  #restoredAt = -Infinity;
+  #partRetryMs = minPartRetryMs;
   #hasEnded = false;
 
   /**
@@ -83,9 +90,7 @@ export class Playback {
     this.#edges = new EdgeList(url);
     if (!Hls.isSupported()) {
       // iPhones before iOS 17.1 have no Media Source API, and play HLS themselves.
-      video.src = url;
-      this.state = "live";
-      for (const type of ["error", "ended"]) video.addEventListener(type, () => setTimeout(() => video.load(), offlineRetryMs * (0.5 + Math.random())));
+      this.#startNativePlayback();
       return;
     }
     video.addEventListener("ended", () => this.#restartSession("offline", offlineRetryMs));
@@ -108,11 +113,29 @@ export class Playback {
     return this.hls?.mainForwardBufferInfo?.len;
   }
 
+  #startNativePlayback() {
+    const video = this.#video;
+    const retry = () => {
+      this.state = "offline";
+      video.removeAttribute("src");
+      video.load();
+      setTimeout(() => (video.src = this.#url), offlineRetryMs * (0.5 + Math.random()));
+    };
+    for (const type of ["error", "ended"]) video.addEventListener(type, retry);
+    video.addEventListener("loadedmetadata", () => {
+      // A finite duration is that of an ended broadcast; see #handlePlaylist.
+      if (Number.isFinite(video.duration)) retry();
+      else this.state = "live";
+    });
+    video.src = this.#url;
+  }
+
   #startSession() {
     const hls = new Hls({ ...settings, ...this.#extraSettings, ...this.#buildLoaderSettings(this.#edges) });
     this.hls = hls;
     this.#playlistLoadedAt = this.#seekCount = 0;
     this.#hasEnded = false;
+    this.#relaxedAt = null;
     this.#edgeSelectedAt = this.#progressedAt = performance.now();
     this.#attemptCount = 1;
     hls.on(Hls.Events.MANIFEST_LOADED, () => (this.#edgeSelectedAt = performance.now()));
@@ -120,8 +143,13 @@ export class Playback {
     const { lowLatencyMode, liveMaxLatencyDuration } = hls.config;
     hls.on(Hls.Events.FRAG_LOADED, (/** @type {string} */ _, /** @type {any} */ event) => {
       // This undoes #handleLiveSeek.
+      if (this.#relaxedAt === null || this.state !== "live") return;
       const { start, first } = (event.part ?? event.frag).stats.loading;
-      if (this.state === "live" && first - start <= maxPartRoundTripMs) Object.assign(hls.config, { lowLatencyMode, liveMaxLatencyDuration });
+      const isRetryDue = first - this.#relaxedAt > this.#partRetryMs;
+      if (first - start > (isRetryDue ? 1000 * hls.latestLevelDetails.partTarget : maxPartRoundTripMs)) return;
+      Object.assign(hls.config, { lowLatencyMode, liveMaxLatencyDuration });
+      this.#relaxedAt = null;
+      this.#restoredAt = first;
     });
     hls.on(Hls.Events.ERROR, (/** @type {string} */ _, /** @type {any} */ error) => this.#handleError(error));
     hls.attachMedia(this.#video);
@@ -241,6 +269,9 @@ export class Playback {
   #handleLiveSeek() {
     const isSkippingGaps = this.hls.latestLevelDetails?.fragments.some((/** @type {any} */ fragment) => fragment.gap);
     if (isSkippingGaps || ++this.#seekCount < 2) return;
+    const now = performance.now();
+    if (this.#relaxedAt === null) this.#partRetryMs = now - this.#restoredAt < maxFailedAttemptMs ? 2 * this.#partRetryMs : minPartRetryMs;
+    this.#relaxedAt = now;
     this.hls.lowLatencyMode = false;
     this.hls.config.liveMaxLatencyDuration += 1;
   }
