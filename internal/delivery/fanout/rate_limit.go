@@ -54,6 +54,8 @@ type laneRate struct {
 	yieldsUntil time.Time
 	// backlogUntil follows the last measurement that found a backlog, and limitUntil the last that found queueing delay.
 	backlogUntil, limitUntil time.Time
+	// peakRate is the highest delivery rate. Each restart of BBR halves it, so a path that has become narrower causes only a few.
+	peakRate float64
 }
 
 // update takes the measurement of a lane that has unacknowledged data. It returns the lane's new limit, or 0 if that is unchanged.
@@ -94,6 +96,19 @@ func (r *laneRates) update(now time.Time, lane int, path wire.Path) (bytesPerSec
 	}
 	rate.nextChangeAt = now.Add(path.RoundTrip)
 	return int(rate.limit)
+}
+
+// detectCollapse takes the same measurement as update, and reports whether the lane's BBR must restart. A lane is idle between parts, so the
+// retransmission of a part's last packet can be BBR's only recent sample. It then sends one packet per round trip, and needs seconds to double that.
+func (r *laneRates) detectCollapse(lane int, path wire.Path) (isCollapsed bool) {
+	rate := &r.lanes[lane]
+	rate.peakRate = max(rate.peakRate, path.DeliveryRate)
+	isBacklogged := float64(path.UnsentSize) > path.Bandwidth*path.RoundTrip.Seconds()
+	if path.Bandwidth == 0 || 2*path.Bandwidth >= min(rate.peakRate, cmp.Or(rate.limit, maxLaneRate)) || !isBacklogged || r.isQueueing(path) {
+		return false
+	}
+	rate.peakRate /= 2
+	return true
 }
 
 func (r *laneRates) isQueueing(path wire.Path) bool {
@@ -163,6 +178,9 @@ func (l *rateLimiter) measureLanes() (isActive bool) {
 		if path, err := conn.MeasurePath(); err == nil && !path.IsIdle {
 			if limit := l.rates.update(now, lane, path); limit > 0 {
 				_ = conn.LimitRate(limit)
+			}
+			if l.rates.detectCollapse(lane, path) {
+				_ = conn.RestartBBR()
 			}
 			isActive = true
 		}

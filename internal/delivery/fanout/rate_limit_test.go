@@ -77,3 +77,31 @@ func TestLongerRouteLimitsTheLanesOnlyBriefly(t *testing.T) {
 	require.Zero(t, measure(80*time.Millisecond, 2*limitDuration))
 	require.NotZero(t, measure(200*time.Millisecond, time.Second), "a queue after the return to the shorter route")
 }
+
+// The paths are from a link of 150 ms with 0.5% loss, before and after the retransmission of a part's last packet.
+func TestCollapsedBandwidthEstimateRestartsBBR(t *testing.T) {
+	const roundTrip = 150 * time.Millisecond
+	healthy := wire.Path{RoundTrip: roundTrip, MinRoundTrip: roundTrip, DeliveryRate: 192383}
+	collapsed := wire.Path{RoundTrip: roundTrip, MinRoundTrip: roundTrip, DeliveryRate: 9607, Bandwidth: 9580, UnsentSize: 27342}
+	countRestarts := func(change func(*wire.Path, *laneRate)) (count int) {
+		var rates laneRates
+		require.False(t, rates.detectCollapse(2, healthy))
+		path := collapsed
+		change(&path, &rates.lanes[2])
+		for range 100 {
+			if rates.detectCollapse(2, path) {
+				count++
+			}
+		}
+		return count
+	}
+	require.Equal(t, 4, countRestarts(func(*wire.Path, *laneRate) {}), "restarts must end if the path stays narrow")
+	for name, change := range map[string]func(*wire.Path, *laneRate){
+		"a queue":        func(path *wire.Path, _ *laneRate) { path.RoundTrip += 2 * maxQueueingDelay },
+		"no backlog":     func(path *wire.Path, _ *laneRate) { path.UnsentSize = 1000 },
+		"BBR's start-up": func(path *wire.Path, _ *laneRate) { path.Bandwidth = 0 },
+		"a limit":        func(path *wire.Path, rate *laneRate) { path.Bandwidth, rate.limit = minLaneRate, minLaneRate },
+	} {
+		require.Zero(t, countRestarts(change), name)
+	}
+}

@@ -15,6 +15,8 @@ type Path struct {
 	RoundTrip, MinRoundTrip time.Duration
 	// DeliveryRate is the rate in bytes per second at which the peer last acknowledged data.
 	DeliveryRate float64
+	// Bandwidth is BBR's estimate in bytes per second. It is 0 during BBR's start-up, and with another congestion control.
+	Bandwidth float64
 	// UnsentSize is the number of bytes that wait in the socket.
 	UnsentSize int
 	// IsIdle reports that the peer has acknowledged everything, so that the other fields may be old.
@@ -40,6 +42,9 @@ func (c *Conn) LimitRate(bytesPerSecond int) error {
 
 // SelectBBR waits for the handshake, and makes this end send with BBR, whose rate does not fall with random packet loss.
 func (c *Conn) SelectBBR() error { return c.controlSocket(selectBBR) }
+
+// RestartBBR discards BBR's estimate of the bandwidth, so that the rate doubles with each round trip again. It changes no other congestion control.
+func (c *Conn) RestartBBR() error { return c.controlSocket(restartBBR) }
 
 func (c *Conn) controlSocket(control func(descriptor int) error) error {
 	select {

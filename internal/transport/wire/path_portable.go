@@ -9,3 +9,5 @@ func readPath(int) (Path, error) { return Path{}, errors.ErrUnsupported }
 func limitRate(int, int) error { return errors.ErrUnsupported }
 
 func selectBBR(int) error { return errors.ErrUnsupported }
+
+func restartBBR(int) error { return errors.ErrUnsupported }
