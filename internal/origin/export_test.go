@@ -18,3 +18,6 @@ func (s *Service) MarkBroadcastSuspended(channel string) error {
 		return nil
 	})
 }
+
+// LimitDialsToFitRegion exposes limitDialsToFitRegion.
+var LimitDialsToFitRegion = (*Service).limitDialsToFitRegion

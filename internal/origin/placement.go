@@ -3,11 +3,15 @@ package origin
 import (
 	"cmp"
 	"context"
+	"net"
 	"slices"
 	"time"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/origin/native"
+	"vaselka/internal/partlog"
+	"vaselka/internal/transport/wait"
+	"vaselka/internal/transport/wire"
 )
 
 // A broadcast belongs in the region that its channel's settings name, or else in that of its host, provided that the region is fit.
@@ -84,5 +88,25 @@ func (s *Service) proxyToRegion(ctx context.Context, encoder *native.EncoderConn
 	}
 	s.metrics.forwardedCount.Inc()
 	defer s.metrics.forwardedCount.Dec()
-	return encoder.Proxy(ctx, native.Peer{Address: origins[0].PeerAddress, IsDistant: true}, s.config.PeerDialer) == nil
+	return encoder.Proxy(ctx, native.Peer{Address: origins[0].PeerAddress, IsDistant: true}, s.limitDialsToFitRegion(s.config.PeerDialer, region)) == nil
+}
+
+// limitDialsToFitRegion returns a copy of dialer that gives up as soon as region is no longer fit, as after the failure of the link.
+func (s *Service) limitDialsToFitRegion(dialer wire.Dialer, region string) wire.Dialer {
+	dialSocket := dialer.DialSocket
+	if dialSocket == nil {
+		dialSocket = wire.DialTCP
+	}
+	dialer.DialSocket = func(ctx context.Context, address string) (net.Conn, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			defer cancel()
+			for s.filterFitRegion(region) != "" && wait.Sleep(ctx, partlog.TickInterval) {
+				continue
+			}
+		}()
+		return dialSocket(ctx, address)
+	}
+	return dialer
 }

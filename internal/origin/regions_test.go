@@ -18,8 +18,10 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
+	"vaselka/internal/origin"
 	"vaselka/internal/origin/native"
 	"vaselka/internal/transport/memnet"
+	"vaselka/internal/transport/wire"
 )
 
 // startRegionalCluster starts two origins in each of regions, in that order, and lets them exchange their first grants.
@@ -81,6 +83,23 @@ func TestShowLeavesARegionWithOneOriginLeft(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestDialOfAnAssignedRegionEndsWithItsFitness(t *testing.T) {
+	memnet.RunTest(t, func(t *testing.T) {
+		cluster := startRegionalCluster(t, "eu", "us")
+		silentDialer := wire.Dialer{DialSocket: func(ctx context.Context, _ string) (net.Conn, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		startTime := time.Now()
+		time.AfterFunc(2*time.Second, cluster.nodes[2].stop)
+		_, err := origin.LimitDialsToFitRegion(cluster.nodes[0].service, silentDialer, "us").DialSocket(ctx, cluster.nodes[2].PeerAddress)
+		require.ErrorIs(t, err, context.Canceled)
+		require.WithinRange(t, time.Now(), startTime.Add(2*time.Second), startTime.Add(3*time.Second))
+	})
 }
 
 func TestShowStartsInAnotherRegionIfItsOwnCannotCarryIt(t *testing.T) {

@@ -186,6 +186,8 @@ type Message struct {
 	GrantExtension time.Duration
 	// GrantRequestedAt is the time on the writer's clock at which it requested that grant, or 0.
 	GrantRequestedAt time.Duration
+	// TimeToSilence, in a TypeFenceReply with StatusRefused, is at most the time until Members would be silent without a further request.
+	TimeToSilence time.Duration
 	// IsRegionUnfit reports, in TypeRegionLeaseGrant and TypeHandover, that the sender's region cannot carry a show. In
 	// TypeWitnessQuery, it reports that the receiver's region has asked for the takeover.
 	IsRegionUnfit bool
@@ -245,6 +247,7 @@ func (m *Message) visitFields(f *codec.Fields) {
 	codec.Text(f, 60, &m.Reason)
 	f.Bool(61, &m.IsWriterDisconnected)
 	f.Bool(62, &m.IsRepairComplete)
+	f.Duration(70, &m.TimeToSilence, time.Millisecond)
 }
 
 func (m *Member) visitFields(f *codec.Fields) {

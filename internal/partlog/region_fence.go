@@ -78,7 +78,7 @@ func (n *Node) handleFenceRequest(request *Message) {
 		GrantAge: n.readClock() - revocation.grantedAt, GrantRequestedAt: revocation.requestedAt,
 	}
 	if !isSilent {
-		response.Status = StatusRefused
+		response.Status, response.TimeToSilence = StatusRefused, max(regionSilenceTimeout-max(n.readClock()-heardAt, 0), 0)
 	}
 	n.addMemberClock(request, response)
 	n.reply(request, response)
@@ -98,7 +98,7 @@ type regionFence struct {
 type fenceReport struct {
 	// silentAt is the arrival of the reply if the arbiter heard no member, and otherwise 0.
 	silentAt time.Duration
-	// heardAt is its arrival if the arbiter heard one, and otherwise 0.
+	// heardAt is its arrival, less the time since the arbiter may last have heard one, or 0 if it heard none.
 	heardAt      time.Duration
 	revokedEpoch uint64
 	// grantedAt is not before the last grant for revokedEpoch. requestedAt is its GrantRequestedAt.
@@ -111,7 +111,7 @@ func (t *takeover) handleFenceReply(message *Message) {
 	}
 	now, arbiter := t.node.readClock(), Member{Name: message.Sender.Name, BootID: message.TargetBootID}
 	result := t.fenceReports[arbiter]
-	if result.silentAt, result.heardAt = 0, now; message.Status == StatusOK {
+	if result.silentAt, result.heardAt = 0, now+message.TimeToSilence-regionSilenceTimeout; message.Status == StatusOK {
 		result.silentAt, result.heardAt = now, 0
 	}
 	if message.Index > result.revokedEpoch {

@@ -11,6 +11,10 @@ import (
 // regionHandoverTimeout is how long one origin of another region is asked to take over.
 const regionHandoverTimeout = 2 * ProgressTimeout
 
+// detourDelay exceeds the time for which an arbiter seems to hear a lost region longer than this node: the way through the arbiter's
+// region, and the interval between two grants.
+const detourDelay = 400 * time.Millisecond
+
 // regionHandover is this node's request that another region takes the channel over. It lasts until the writer changes.
 type regionHandover struct {
 	successor    topology.Node
@@ -131,10 +135,9 @@ func (t *takeover) findDetour() string {
 	if answeredAt == 0 {
 		answeredAt = t.startedAt
 	}
-	// After the loss of a region, no arbiter's refusal arrives that late.
 	for _, arbiter := range state.RegionLease.Arbiters {
 		p, heardAt := n.peersByName[arbiter.Name], t.fenceReports[arbiter].heardAt
-		if n.isDistant(p) && p.health != HealthDraining && n.measureSilence(answeredAt)-(n.readClock()-heardAt) > failureTimeout {
+		if n.isDistant(p) && p.health != HealthDraining && n.measureSilence(answeredAt)-(n.readClock()-heardAt) > detourDelay {
 			return arbiter.Name
 		}
 	}

@@ -52,3 +52,15 @@ An idle store allocates and frees 384 KiB with each expiry. A detour lasts as lo
 An origin offers the detour only once an arbiter has heard the writer's region for 1 s longer than it has itself, because a lost region looks the same until then. With an RTMP host and a native encoder, parts were
 1.6 to 1.9 s apart and no frame was lost, in one run each of four cases: the 80 ms link cut, the 250 ms link cut, connections blocked in one direction, and the writer killed during the detour.
 `TestKnownIssueFailedLinkPausesAnAssignedShow` shows the delay. A shorter one needs a second path that is always open, at twice the traffic between regions, and was not built.
+
+Two waits have since been shortened. An arbiter's refusal said only that it had heard the region within 600 ms, so it now says when, and the detour needs 400 ms. The encoder's first new attempt also dialed the
+assigned region for 700 ms, and now gives up when that is no longer fit. The margin for a lost region is the same as before.
+
+| RTMP host; native encoder, one run each on busy cores | 40 ms link cut | 250 ms link cut |
+|---|--:|--:|
+| Before | 1.8; 2.1 s | 2.4; 2.9 s |
+| Only the arbiter's time | 1.8; 2.0 s | 2.5; 2.3 s |
+| Both | 1.3; 1.6 s | 1.8; 2.2 s |
+
+The earlier 1.9 s was thus too low for the longer link. The rest is the encoder's timeout, and the handshakes through the third region.
+`TestDialOfAnAssignedRegionEndsWithItsFitness` and `TestEncoderOfALostRegionGetsNoDetour` test the changes.

@@ -162,10 +162,11 @@ func TestLastOriginSendsANewShowToTheNearestRegion(t *testing.T) {
 
 func TestEncoderBeyondAFailedLinkIsSentThroughTheThirdRegion(t *testing.T) {
 	forEachRegionalWorld(t, 6, func(w *world) {
-		c, generation := w.channels[1], w.channels[1].state.Generation
+		c, generation, failedAt := w.channels[1], w.channels[1].state.Generation, w.now
 		w.blockRegionLink(0, 1, time.Minute)
 		w.blockRegionLink(1, 0, time.Minute)
 		target := w.requireDetour(choose(w, w.listRegionHosts(0)), partlog.AcquireRequest{Channel: c.name, ChannelID: c.id})
+		w.require(w.now-failedAt < 800*time.Millisecond, "the detour took %v", w.now-failedAt)
 		w.require(target.regionIndex == 2 && c.state.Generation == generation, "the encoder was sent to %s", target.identity.Region)
 	})
 }
@@ -186,6 +187,20 @@ func TestEncoderThatIsBetweenAttemptsGetsTheDetourOfAnUnfitRegion(t *testing.T) 
 		w.runUntil(w.now + 100*time.Millisecond)
 		remote, isRemote := errors.AsType[*partlog.RemoteWriterError](result)
 		w.require(isRemote && remote.IsDetour, "the second attempt got %v", result)
+	})
+}
+
+func TestEncoderOfALostRegionGetsNoDetour(t *testing.T) {
+	forEachRegionalWorld(t, 12, func(w *world) {
+		lostIndex := w.random.IntN(regionCount)
+		c, h := w.channels[lostIndex], choose(w, w.listRegionHosts((lostIndex+1+w.random.IntN(2))%regionCount))
+		w.failRegion(regionFaults[1], lostIndex, time.Minute)
+		for end := w.now + 1500*time.Millisecond; w.now < end; w.runUntil(w.now + partlog.TickInterval) {
+			h.process.node.Acquire(partlog.AcquireRequest{Channel: c.name, ChannelID: c.id}, func(_ *partlog.Writer, err error) {
+				remote, isRemote := errors.AsType[*partlog.RemoteWriterError](err)
+				w.require(!isRemote || !remote.IsDetour, "the encoder got %v", err)
+			})
+		}
 	})
 }
 
