@@ -32,7 +32,7 @@ func TestFullEgressQueueDisturbsNoChannelOfItsRegion(t *testing.T) {
 
 func TestKnownIssueEgressQueueOfSecondsStopsAChannel(t *testing.T) {
 	forEachRegionalWorld(t, 1, func(w *world) {
-		w.fillEgressQueue(5*time.Second)
+		w.fillEgressQueue(5 * time.Second)
 		w.require(w.channels[0].measureLongestOutage(20*time.Second) > time.Second, "if the channel continues, make this test assert that")
 	})
 	if !t.Failed() {
@@ -93,7 +93,7 @@ func TestFenceOutlastsExtendedGrants(t *testing.T) {
 
 func TestExtensionsEndWithTheCongestion(t *testing.T) {
 	forEachRegionalWorld(t, 6, func(w *world) {
-		w.fillEgressQueue(2*time.Second)
+		w.fillEgressQueue(2 * time.Second)
 		w.runUntil(w.now + 8*time.Second)
 		w.regions.egressDelays[0] = 0
 		w.runUntil(w.now + 8*time.Second)
