@@ -257,5 +257,7 @@ func (r *Recording) extendDates(segment *Segment) {
 	if r.StartDate.IsZero() {
 		r.StartDate = segment.Date
 	}
-	r.EndDate = selectLater(r.EndDate, segment.GetEndDate())
+	if r.EndDate = selectLater(r.EndDate, segment.GetEndDate()); !segment.isAbsence {
+		r.partEndDate = selectLater(r.partEndDate, segment.GetEndDate())
+	}
 }

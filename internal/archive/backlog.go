@@ -54,14 +54,11 @@ func (u Usage) deductTime(repeated time.Duration) Usage {
 	return u
 }
 
-// GetReachedDate returns EndDate, or while a backlog catches up with the dates of its gaps, the end of that backlog.
+// GetReachedDate returns the date before which the recording gets no further frame. The host may be late rather than absent, so the
+// gaps after the newest frame count only once the broadcast has ended.
 func (r *Recording) GetReachedDate() time.Time {
-	isNewestAbsence := func(segment *Segment) bool {
-		return segment.isAbsence && r.EndDate.Sub(segment.GetEndDate()) < time.Millisecond
-	}
-	last := r.getLastSegment()
-	if last == nil || last.isAbsence || r.IsEnded || !slices.ContainsFunc(r.root.segments, isNewestAbsence) {
+	if r.IsEnded || r.partEndDate.IsZero() {
 		return r.EndDate
 	}
-	return last.GetEndDate()
+	return r.partEndDate
 }

@@ -58,6 +58,7 @@ func (r *Recording) visitFields(f *codec.Fields) {
 	codec.List(f, 41, &r.recoveredCaptions, (*media.Caption).VisitFields)
 	codec.List(f, 50, &r.timelineLinks, (*timelineLink).visitFields)
 	f.Message(51, r.endRecord.visitFields)
+	f.Date(52, &r.partEndDate)
 }
 
 func (s *Summary) visitFields(f *codec.Fields) {

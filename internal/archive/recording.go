@@ -46,6 +46,8 @@ type Recording struct {
 	// timelineLinks has the known ends of lost timelines. endRecord is the broadcast's end, or zero.
 	timelineLinks []timelineLink
 	endRecord     recordID
+	// partEndDate is EndDate without the segments that have isAbsence. It is zero in a root that the fifth release has written.
+	partEndDate time.Time
 	// thinnedRung and thinnedEndNumber give the target and the progress of the thinning.
 	thinnedRung      string
 	thinnedEndNumber uint64

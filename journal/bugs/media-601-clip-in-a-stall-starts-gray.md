@@ -7,10 +7,13 @@
 **Cause.** A range ran from the first segment with its dates to the last. The first was a gap, which the remaining gaps and the backlog's start followed.
 
 **Fix.** A range skips its leading gaps if media covers its start, or if the gaps reach over a second beyond the start of its first media. It never skips the mark of media that the recording lacks.
-While a backlog is behind its gaps, the recording counts as reaching only the backlog's end. Otherwise a range would be final with half of its frames.
+Until its end, a recording counts as reaching only its newest frame (field 52 of the root). Otherwise a range would be final without the frames that a backlog may still bring.
 
 **Result.** The same clip has 6 s and no gray picture, in one run with separate processes.
 
-**Cost.** A request for dates that the backlog has not reached waits, or gets 409, although they were served as gaps during the stall. A range that starts before the stall still has its gaps, as the whole replay does.
+**A regression.** The first version waited only once the backlog had begun. A second test showed that a range was still final during the stall, and now a growing one also lost its first entries when the backlog came.
+An independent record of clients' requests had a `Vaselka-Start-Date` that was 3.5 s early, because it was the least date of the clip. It is now that of the first segment.
 
-**Tests.** `TestRangeWithinAStallStartsAtItsBacklog` and `TestRangeIsNotFinalUntilTheBacklogReachesItsEnd`.
+**Cost.** Nothing tells a late host from an absent one. So the clip of a deal that ends in an absence, and a playlist that starts in one, get 409 until the host returns or the show ends. A range that starts before the stall still has its gaps, as the whole replay does.
+
+**Tests.** `TestRangeWithinAStallStartsAtItsBacklog` and the other tests of `backlog_test.go` in `internal/archive/replay`.

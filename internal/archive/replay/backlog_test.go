@@ -49,3 +49,26 @@ func TestRangeIsNotFinalUntilTheBacklogReachesItsEnd(t *testing.T) {
 	require.NotContains(t, f.fetchBody("72p.m3u8"+query), "#EXT-X-ENDLIST")
 	require.Contains(t, f.fetchBody("72p.m3u8"+formatRangeQuery(5.5, 6.5)), "#EXT-X-ENDLIST")
 }
+
+func TestRangeThatReachesIntoAnAbsenceWaitsForTheHostOrTheEnd(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(3, true)
+	log.records[5].Duration++ // The media ends between two microseconds.
+	for range 300 { // The root no longer has the last media.
+		log.appendGap()
+	}
+	f, crossing, within := startFixture(t, "", log), formatRangeQuery(1.5, 20.5), formatRangeQuery(15.5, 20.5)
+	for _, name := range []string{"clip.mp4" + crossing, "clip.mp4" + within, "72p.m3u8" + within} {
+		require.Equal(t, http.StatusConflict, f.fetchRange(name, "").status, name)
+	}
+	require.NotContains(t, f.fetchBody("72p.m3u8"+crossing), "#EXT-X-ENDLIST")
+	require.Contains(t, f.fetchBody("72p.m3u8"+formatRangeQuery(1.5, 3)), "#EXT-X-ENDLIST")
+	require.Equal(t, http.StatusFound, f.route("latest/clip.mp4", "", "").Status(), "the clip of the whole show ends with its media")
+	require.Equal(t, http.StatusNotFound, f.fetchRange("thumbnail.jpg?date="+formatOffsetDate(20), "").status)
+
+	log.appendEnd()
+	f.writeLog(log)
+	f.service.states.expireEntry(testID, 0)
+	require.Contains(t, f.fetchBody("72p.m3u8"+crossing), "#EXT-X-ENDLIST")
+	require.NotEmpty(t, f.fetchBody("clip.mp4"+crossing))
+}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"vaselka/internal/archive"
 	"vaselka/internal/delivery/frontend"
@@ -56,6 +57,7 @@ func (s *Service) pinClip(ctx context.Context, recording *archive.Recording, req
 		if recording, selected, err = s.selectPlaylistRange(ctx, recording, request); err == nil && !recording.IsEnded {
 			isGrowing = true
 			request.endDate, err = findMediaEnd(ctx, recording, selected.firstNumber, selected.endNumber)
+			request.endDate = request.endDate.Truncate(time.Microsecond) // The root and the redirect have that precision.
 		}
 		if err != nil {
 			return err

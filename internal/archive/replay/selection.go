@@ -192,7 +192,7 @@ func (s *Service) waitForSelection(ctx context.Context, recording *archive.Recor
 	_ *archive.Recording, startDate, endDate time.Time, err error,
 ) {
 	arrivalDate := time.Now()
-	recording, err = s.waitForRecording(ctx, recording, request, func(recording *archive.Recording) (date time.Time, err error) {
+	recording, err = s.waitForRecording(ctx, recording, request, (*archive.Recording).GetReachedDate, func(recording *archive.Recording) (date time.Time, err error) {
 		startDate, endDate, err = s.resolveDates(ctx, recording, request.selection)
 		if date = startDate.Add(time.Microsecond); needsEnd && !endDate.IsZero() {
 			date = endDate
@@ -210,15 +210,17 @@ func (s *Service) waitForSelection(ctx context.Context, recording *archive.Recor
 
 // waitForDate returns a state of the recording that has ended or reaches date, which a client may have seen live a moment ago.
 func (s *Service) waitForDate(ctx context.Context, recording *archive.Recording, request *request, date time.Time) (*archive.Recording, error) {
-	return s.waitForRecording(ctx, recording, request, func(*archive.Recording) (time.Time, error) { return date, nil })
+	getEndDate := func(recording *archive.Recording) time.Time { return recording.EndDate }
+	return s.waitForRecording(ctx, recording, request, getEndDate, func(*archive.Recording) (time.Time, error) { return date, nil })
 }
 
-// waitForRecording returns the first state of the recording that has ended, or reaches the date that findDate returns for that state.
+// waitForRecording returns the first state of the recording that has ended, or whose getEndDate reaches its findDate.
 func (s *Service) waitForRecording(
-	ctx context.Context, recording *archive.Recording, request *request, findDate func(*archive.Recording) (time.Time, error),
+	ctx context.Context, recording *archive.Recording, request *request,
+	getEndDate func(*archive.Recording) time.Time, findDate func(*archive.Recording) (time.Time, error),
 ) (*archive.Recording, error) {
 	date, err := findDate(recording)
-	if err != nil || recording.IsEnded || !recording.GetReachedDate().Before(date) {
+	if err != nil || recording.IsEnded || !getEndDate(recording).Before(date) {
 		return recording, err
 	}
 	// At an edge, a request that waits takes one of its worker's loads. Clients that come from a router have waited there.
@@ -228,9 +230,9 @@ func (s *Service) waitForRecording(
 		slot, release = s.waitingSlots.Admit(request.Client)
 		defer release()
 	}
-	for deadline := time.Now().Add(maxRecordingDelay); err == nil && !recording.IsEnded && recording.GetReachedDate().Before(date); {
-		if remaining := date.Sub(recording.GetReachedDate()); slot.Err() != nil || remaining > maxRecordingDelay || time.Now().After(deadline) {
-			message := "the recording does not reach " + formatDate(date) + " yet: it ends at " + formatDate(recording.GetReachedDate())
+	for deadline := time.Now().Add(maxRecordingDelay); err == nil && !recording.IsEnded && getEndDate(recording).Before(date); {
+		if remaining := date.Sub(getEndDate(recording)); slot.Err() != nil || remaining > maxRecordingDelay || time.Now().After(deadline) {
+			message := "the recording does not reach " + formatDate(date) + " yet: it ends at " + formatDate(getEndDate(recording))
 			retrySeconds := int(min(remaining, maxClipDuration).Seconds()) + 1
 			return nil, refusal{frontend.NewError(http.StatusConflict, message, httpserver.Field{Name: "Retry-After", Value: strconv.Itoa(retrySeconds)})}
 		}
