@@ -72,3 +72,14 @@ func TestRangeThatReachesIntoAnAbsenceWaitsForTheHostOrTheEnd(t *testing.T) {
 	require.Contains(t, f.fetchBody("72p.m3u8"+crossing), "#EXT-X-ENDLIST")
 	require.NotEmpty(t, f.fetchBody("clip.mp4"+crossing))
 }
+
+func TestClipHasTheDateOfItsFirstFrameIfLaterOnesAreEarlier(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(6, true)
+	log.next.CaptureDate = testStartDate.Add(time.Second)
+	log.appendGap()
+	log.next.CaptureDate = testStartDate.Add(7 * time.Second)
+	log.appendSegments(2, true)
+	log.appendEnd()
+	require.Equal(t, formatOffsetDate(4), startFixture(t, "", log).fetchRange("clip.mp4"+formatRangeQuery(4.5, 8.5), "").header.Get("Vaselka-Start-Date"))
+}

@@ -51,7 +51,8 @@ type clip struct {
 	// placeholder is nil if gaps have no picture. silentFrame is zero if the file has no audio, or a format without silence.
 	placeholder *fmp4.Placeholder
 	silentFrame media.Frame
-	dates       dateSpan
+	// startDate is that of the first segment. A later one can have an earlier date.
+	startDate time.Time
 	// head precedes the first fragment.
 	head []byte
 	// checkpoints are the starts of the fragments, and then the end of the file.
@@ -164,11 +165,14 @@ func (s *Service) startClip(ctx context.Context, recording *archive.Recording, r
 // selectFormat takes the first init section that has audio, or else the first one. Only the video's parameter sets can change within a file.
 func (c *clip) selectFormat(ctx context.Context, recording *archive.Recording) error {
 	var selected media.Format
+	var dates dateSpan
 	for segment, err := range recording.Segments(ctx, c.firstNumber, c.endNumber) {
 		if err != nil {
 			return err
 		}
-		c.dates.addSegment(segment)
+		if dates.addSegment(segment); segment.Number == c.firstNumber {
+			c.startDate = segment.Date
+		}
 		current := selectSource(segment, c.rung)
 		if _, isKnown := c.formats[string(current.initSection)]; isKnown || current.extent.Size == 0 {
 			continue
@@ -187,7 +191,7 @@ func (c *clip) selectFormat(ctx context.Context, recording *archive.Recording) e
 		c.formats[string(current.initSection)] = format
 	}
 	if c.initSection == nil {
-		return newRefusal(http.StatusNotFound, "the recording has only a gap from %s to %s", formatDate(c.dates.startDate), formatDate(c.dates.endDate))
+		return newRefusal(http.StatusNotFound, "the recording has only a gap from %s to %s", formatDate(dates.startDate), formatDate(dates.endDate))
 	}
 	c.silentFrame = aac.BuildSilentFrame(selected.AudioConfig)
 	return nil
@@ -290,7 +294,7 @@ func (c *clip) buildResponse(request *request) (_ *httpserver.Response, start, e
 	status, fields := http.StatusOK, buildFields(mediaType, finalLifetime,
 		httpserver.Field{Name: "Accept-Ranges", Value: "bytes"},
 		httpserver.Field{Name: "ETag", Value: c.formatEntityTag()},
-		httpserver.Field{Name: "Vaselka-Start-Date", Value: formatDate(c.dates.startDate)},
+		httpserver.Field{Name: "Vaselka-Start-Date", Value: formatDate(c.startDate)},
 		httpserver.Field{Name: "Access-Control-Expose-Headers", Value: "Vaselka-Start-Date"})
 	start, end, isRange := httpserver.ParseRange(request.Range, size)
 	switch {
