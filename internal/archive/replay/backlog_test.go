@@ -54,7 +54,7 @@ func TestRangeThatReachesIntoAnAbsenceWaitsForTheHostOrTheEnd(t *testing.T) {
 	log := newTestLog(t)
 	log.appendSegments(3, true)
 	log.records[5].Duration++ // The media ends between two microseconds.
-	for range 300 { // The root no longer has the last media.
+	for range 300 {           // The root no longer has the last media.
 		log.appendGap()
 	}
 	f, crossing, within := startFixture(t, "", log), formatRangeQuery(1.5, 20.5), formatRangeQuery(15.5, 20.5)
