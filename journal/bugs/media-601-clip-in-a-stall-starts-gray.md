@@ -14,6 +14,8 @@ Until its end, a recording counts as reaching only its newest frame (field 52 of
 **A regression.** The first version waited only once the backlog had begun. A second test showed that a range was still final during the stall, and now a growing one also lost its first entries when the backlog came.
 An independent record of clients' requests had a `Vaselka-Start-Date` that was 3.5 s early, because it was the least date of the clip. It is now that of the first segment.
 
-**Cost.** Nothing tells a late host from an absent one. So the clip of a deal that ends in an absence, and a playlist that starts in one, get 409 until the host returns or the show ends. A range that starts before the stall still has its gaps, as the whole replay does.
+**Cost.** Nothing tells a late host from an absent one. So the clip of a deal that ends in an absence, and a playlist that starts in one, get 409 until the host returns or the show ends.
+
+**What remains.** A range that starts before the stall has all of its gaps, as the whole replay does. Leaving them out was not tried: a range is one run of numbers, on which a clip's layout and a playlist's sequence numbers rely.
 
 **Tests.** `TestRangeWithinAStallStartsAtItsBacklog` and the other tests of `backlog_test.go` in `internal/archive/replay`.

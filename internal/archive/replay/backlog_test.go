@@ -2,6 +2,7 @@ package replay
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,4 +83,12 @@ func TestClipHasTheDateOfItsFirstFrameIfLaterOnesAreEarlier(t *testing.T) {
 	log.appendSegments(2, true)
 	log.appendEnd()
 	require.Equal(t, formatOffsetDate(4), startFixture(t, "", log).fetchRange("clip.mp4"+formatRangeQuery(4.5, 8.5), "").header.Get("Vaselka-Start-Date"))
+}
+
+func TestKnownIssueRangeFromBeforeAStallHasItsGaps(t *testing.T) {
+	log := newStalledLog(t, 20)
+	log.appendEnd()
+	gapCount := strings.Count(startFixture(t, "", log).fetchBody("72p.m3u8"+formatRangeQuery(2.5, 6.5)), "#EXT-X-GAP")
+	require.Equal(t, 15, gapCount, "if the range has only the 2 gaps that no frame covers, make this test assert that")
+	t.Skip("expected failure of MEDIA-601: a range of 4 s has all 15 s of the stall's gaps")
 }
