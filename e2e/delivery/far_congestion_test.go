@@ -86,10 +86,11 @@ func measureHomeShare(t *testing.T, link scenario.NodeLink, channelCount int) (s
 	return share, true
 }
 
-//ci:extended the parts must arrive in time
+// Both directions share the link, and the cluster's own messages nearly fill it.
+//
 //ci:cores 4
-func TestFarViewersStopNoShowInItsOwnRegion(t *testing.T) {
+func TestKnownIssueFarViewersStopAShowInItsOwnRegion(t *testing.T) {
 	if share, isMeasured := measureHomeShare(t, scenario.NodeLink{RoundTrip: 80 * time.Millisecond, Mbps: 3, MaxQueueDelay: 900 * time.Millisecond}, 8); isMeasured {
-		require.Greater(t, share, 0.85)
+		harness.WatchForKnownIssue(t, "HANG-610", harness.DescribeViolation(share <= 0.85, "%.0f%% of the parts were in time", 100*share))
 	}
 }

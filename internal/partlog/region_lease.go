@@ -133,8 +133,9 @@ func (n *Node) updateRegionArbiters() {
 	}
 }
 
+// isSilentArbiter allows for the retransmissions behind a full queue.
 func (n *Node) isSilentArbiter(a *regionArbiter) bool {
-	return a.answeredAt == 0 || n.measureSilence(max(a.answeredAt, a.grantedAt)) > regionSilenceTimeout
+	return a.answeredAt == 0 || n.measureSilence(max(a.answeredAt+n.regionLeases.extension, a.grantedAt)) > regionSilenceTimeout
 }
 
 func (n *Node) isUsableArbiter(a *regionArbiter) bool {
@@ -147,7 +148,7 @@ func (n *Node) requestRegionLeases() {
 	if silence := n.readClock() - n.regionLeases.answeredAt; silence > suspicionTimeout && silence < ProgressTimeout {
 		n.environment.RequestStateConfirmation() // An answer shows that this region is not the one that is cut off.
 	}
-	if n.readClock()-n.regionLeases.answeredAt > regionSilenceTimeout {
+	if n.readClock()-n.regionLeases.answeredAt > regionSilenceTimeout+n.regionLeases.extension {
 		n.regionLeases.extension = 0 // It would delay the fence of a region that only sends.
 	}
 	for _, a := range n.regionLeases.arbiters {

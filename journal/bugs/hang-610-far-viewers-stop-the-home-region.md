@@ -10,9 +10,10 @@ The lowest rung and the headers had no limit. And each late channel probed furth
 
 **Fix.** The lease tolerates the queue, and nothing limits the viewers. So it also holds if other traffic fills the link, and a delay that the product does not cause costs far viewers nothing.
 
-- A writer asks for grants that are postdated by three round trips, and at most 3 s, once its fastest arbiter's round trip is 500 ms, or would be if its growth recurred. It asks for none after 600 ms without a reply.
+- A writer asks for grants that are postdated by three round trips, and at most 3 s, once its fastest arbiter's round trip is 500 ms, or would be if its growth recurred. It asks for none once replies have stopped for 600 ms and that extension.
 - An arbiter postdates its own record by 1.25 times that, and says so in the grant. It then counts as hearing the writer, so a takeover of any release waits. One of an earlier release confirms no extension, and its grant counts for 1 s.
   A restarted arbiter assumes that its predecessor granted the longest extension.
+- A log connection to another region does not time out in under four round trips, nor does its TLS handshake.
 - Meanwhile the writer keeps its channels through a short lapse of the lease, referrals of far relays, and a late etcd. A successor would be behind the same queue, and each takeover waited 2 to 11 s for etcd.
 
 Runs of 20 to 30 s, two or three at a time on four cores of a busy machine. A cell is the longest interval and the lost frames in the shows' own region.
@@ -24,21 +25,25 @@ Runs of 20 to 30 s, two or three at a time on four cores of a busy machine. A ce
 | They start when the round trip grows | 0.2 s, 0 | 0.2 s, 0 | 4.9 s, 30 |
 | A short lapse is no stall | | | 2.6 s, 0; 2.6 s, 0; 4.8 s, 54 |
 | Referrals move no channel | | | 0.3 s, 0 (three runs); 0.7 s, 0; 22.6 s, 1,182 |
+| Timeouts follow the round trip | | | 0.3 s, 0; 0.2 s, 0 |
 
 We first blamed the pauses of 2 s on the lease. It lapsed for only 0.1 to 0.4 s; they were handovers. The last run's writer had lost its connection to etcd, which led to the rule for a late etcd.
 The spikes, jitter and steady 460 ms that undid the first fix deliver every part, at most 1.3 s apart.
 
-**Cost.** A region that is lost within an extension is replaced up to 3.75 s later, and so is one whose fence needs an arbiter that restarted in the last 3.75 s. A longest extension of 4 s failed an existing test of that.
+**Cost.** A region that is lost within an extension is replaced up to 3.75 s later, and so is one whose fence needs an arbiter that restarted in the last 3.75 s. One that can still send adds 3 s more. After 10 s of congestion and a partition, the old region listed its last part at 2.5 s, and the new one its first at 5.9 s (one run). A longest extension of 4 s failed an existing test of that.
 
 **Not built.** A writer could drop late arbiters through etcd. That write crosses the same queue, and a region that is then lost could not be replaced at all.
 
 **Tests.** `TestFullEgressQueueDisturbsNoChannelOfItsRegion`, `TestSuddenEgressDelayCausesNoTakeover`, `TestReferralsBehindAFullEgressQueueMoveNoChannel`, `TestFenceOutlastsExtendedGrants`, `TestFenceOutlastsTheGrantsOfARestartedArbiter`
-and `TestCongestedSeeds`. `TestFarViewersStopNoShowInItsOwnRegion` runs the programs.
+and `TestCongestedSeeds`; `TestSilenceTimeoutFollowsTheRoundTrip` and `TestHandshakeTimeoutFollowsTheRoundTrip`.
 
 ## What remains
 
-- With 3 s of queue, connections between origins reach their silence timeout of 1.5 s, and a new one does not finish its handshakes in 2 s. The lease ends if too many fail, and in any case from a round trip of 3.9 s.
-  Whatever needs etcd, such as a real takeover, waits behind the queue.
+- The lease ends from a round trip of 3.9 s (`TestKnownIssueEgressQueueOfSecondsStopsAChannel`), and no connection opens from 2 s. Whatever needs etcd, such as a real takeover, waits behind the queue.
+- Heavy loss. In `TestKnownIssueFarViewersStopAShowInItsOwnRegion`, both directions share 3 Mbit/s. About 6 were sent, a third of them by connections that carry no media, and TCP's backoff silenced arbiters for seconds.
+  Alone on four busy cores, the viewer had 87 and 90% of its parts in time, where it had 3%. With two tests on those cores it had 9 and 57%, and with timeouts that follow the round trip 49 and 63%, and a fifth of the failed connections.
+  Limiting a backlogged lowest lane to 8 KiB/s beyond a round trip of 700 ms gave 91 and 99% for that one channel, but another writer's lease still lapsed for 12 s, and a far archiver on a slow route would starve. It was not kept.
+  A fix must also cut the copies of headers and barriers, the probes and the standby links.
 - Far viewers get nothing while the queue is full, as before.
 - A drain waits until an arbiter's extensions have ended. One that is killed instead, and runs an earlier release within 3 s, forgets them. If the writer's region is also cut off in those 3 s, a takeover that counts on that arbiter can start before the writer stops.
 

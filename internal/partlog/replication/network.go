@@ -18,6 +18,8 @@ const (
 	serviceName = "log"
 	// redialDelay follows a refused connection. Without it, each message to a dead origin would cost a dial.
 	redialDelay = 200 * time.Millisecond
+	// distantTimeoutRoundTripCount keeps a connection to another region through two retransmissions behind a full queue.
+	distantTimeoutRoundTripCount = 4
 )
 
 // Messages flow from the dialler to the listener, and heartbeats flow back. Their absence replaces a connection after a partition,
@@ -154,9 +156,12 @@ func (s *Service) sendToPeer(links *peerLinks, message *partlog.Message) {
 }
 
 func (s *Service) newLink(links *peerLinks, lane partlog.Lane) *wire.Link {
-	origin := links.node
+	origin, options := links.node, dialOptions
+	if origin.Region != s.config.Self.Region {
+		options.MinTimeoutRoundTripCount = distantTimeoutRoundTripCount
+	}
 	return &wire.Link{
-		Address: origin.PeerAddress, Service: serviceName, Dialer: s.config.Dialer, Options: dialOptions,
+		Address: origin.PeerAddress, Service: serviceName, Dialer: s.config.Dialer, Options: options,
 		OnMessage: func(received wire.Message) {
 			message, err := partlog.UnmarshalMessage(partlog.MessageType(received.Type), received.Body)
 			if err == nil && message.IsReversible() && message.Sender.Name == origin.Name {

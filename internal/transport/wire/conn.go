@@ -50,6 +50,9 @@ type Options struct {
 	HeartbeatInterval time.Duration
 	// SilenceTimeout fails a Receive that reads no byte for this long. Zero disables it.
 	SilenceTimeout time.Duration
+	// MinTimeoutRoundTripCount keeps SilenceTimeout and the TLS handshake of Connect from timing out in fewer round trips than this. A queue
+	// in the network lengthens those, and a partition does not.
+	MinTimeoutRoundTripCount int
 }
 
 // Conn is one connection. Send and Close are safe for concurrent use; one goroutine calls Receive.
@@ -108,7 +111,7 @@ func (c *Conn) establish(transport *transport) {
 		_ = transport.stream.Close()
 		return
 	}
-	transport.silenceTimeout = c.options.SilenceTimeout
+	transport.silenceTimeout, transport.minTimeoutRoundTripCount = c.options.SilenceTimeout, c.options.MinTimeoutRoundTripCount
 	c.transport = transport
 	c.reader = bufio.NewReaderSize(transport, readBufferSize)
 	c.heartbeatTimer = time.NewTimer(math.MaxInt64)

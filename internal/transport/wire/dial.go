@@ -32,7 +32,11 @@ func DialTCP(ctx context.Context, address string) (net.Conn, error) {
 
 // Dial connects to a service and completes the TLS handshake.
 func (d Dialer) Dial(ctx context.Context, address, service string, options Options) (*Conn, error) {
-	transport, release, err := d.dialTransport(ctx, address, service)
+	socket, err := d.dialSocket(ctx, address, service)
+	if err != nil {
+		return nil, err
+	}
+	transport, release, err := d.startTLS(ctx, socket, address, service)
 	if err != nil {
 		return nil, err
 	}
@@ -46,9 +50,18 @@ func (d Dialer) Dial(ctx context.Context, address, service string, options Optio
 func (d Dialer) Connect(address, service string, options Options) *Conn {
 	conn := newPendingConn(options)
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+		startTime := time.Now()
+		dialContext, cancelDial := context.WithTimeout(context.Background(), connectTimeout)
+		defer cancelDial()
+		socket, err := d.dialSocket(dialContext, address, service)
+		if err != nil {
+			conn.closeWithError(err)
+			return
+		}
+		roundTrip := time.Since(startTime)
+		ctx, cancel := context.WithTimeout(context.Background(), max(connectTimeout-roundTrip, time.Duration(options.MinTimeoutRoundTripCount)*roundTrip))
 		defer cancel()
-		transport, release, err := d.dialTransport(ctx, address, service)
+		transport, release, err := d.startTLS(ctx, socket, address, service)
 		if err != nil {
 			conn.closeWithError(err)
 			return
@@ -59,14 +72,18 @@ func (d Dialer) Connect(address, service string, options Options) *Conn {
 	return conn
 }
 
-func (d Dialer) dialTransport(ctx context.Context, address, service string) (_ *transport, release func(), _ error) {
+func (d Dialer) dialSocket(ctx context.Context, address, service string) (net.Conn, error) {
 	if d.DialSocket == nil {
 		d.DialSocket = DialTCP
 	}
 	socket, err := d.DialSocket(ctx, address)
 	if err != nil {
-		return nil, nil, fmt.Errorf("connect to service %q: %w", service, err)
+		return nil, fmt.Errorf("connect to service %q: %w", service, err)
 	}
+	return socket, nil
+}
+
+func (d Dialer) startTLS(ctx context.Context, socket net.Conn, address, service string) (_ *transport, release func(), _ error) {
 	config, release := d.TLSConfig.Clone(), func() {}
 	if d.Guard != nil {
 		config, release = d.Guard(socket, address)

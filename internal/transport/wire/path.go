@@ -24,8 +24,15 @@ type Path struct {
 }
 
 // MeasurePath waits for the handshake. It has no measurements if the connection does not use Linux's TCP.
-func (c *Conn) MeasurePath() (path Path, err error) {
-	err = c.controlSocket(func(descriptor int) (err error) {
+func (c *Conn) MeasurePath() (Path, error) {
+	if err := c.waitForHandshake(); err != nil {
+		return Path{}, err
+	}
+	return c.transport.measurePath()
+}
+
+func (t *transport) measurePath() (path Path, err error) {
+	err = t.controlSocket(func(descriptor int) (err error) {
 		path, err = readPath(descriptor)
 		return err
 	})
@@ -46,13 +53,24 @@ func (c *Conn) SelectBBR() error { return c.controlSocket(selectBBR) }
 // RestartBBR discards BBR's estimate of the bandwidth, so that the rate doubles with each round trip again. It changes no other congestion control.
 func (c *Conn) RestartBBR() error { return c.controlSocket(restartBBR) }
 
-func (c *Conn) controlSocket(control func(descriptor int) error) error {
+func (c *Conn) waitForHandshake() error {
 	select {
 	case <-c.established:
+		return nil
 	case <-c.done:
 		return c.Err()
 	}
-	socket, hasDescriptor := c.transport.getSocket().(syscall.Conn)
+}
+
+func (c *Conn) controlSocket(control func(descriptor int) error) error {
+	if err := c.waitForHandshake(); err != nil {
+		return err
+	}
+	return c.transport.controlSocket(control)
+}
+
+func (t *transport) controlSocket(control func(descriptor int) error) error {
+	socket, hasDescriptor := t.getSocket().(syscall.Conn)
 	if !hasDescriptor {
 		return errors.ErrUnsupported
 	}

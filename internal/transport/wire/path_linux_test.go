@@ -34,3 +34,15 @@ func TestRestartBBRDiscardsItsEstimate(t *testing.T) {
 		require.Zero(t, measureBandwidth())
 	}
 }
+
+// The round trip on loopback is at least a microsecond, so the timeout is over 1,000 s.
+func TestSilenceTimeoutFollowsTheRoundTrip(t *testing.T) {
+	config := pkitest.NewNodeConfig(t)
+	options := wire.Options{SilenceTimeout: time.Millisecond, MinTimeoutRoundTripCount: 1 << 30}
+	conn, err := wire.Dialer{TLSConfig: config}.Dial(t.Context(), startEchoServer(t, config), "echo", options)
+	require.NoError(t, err)
+	defer conn.Close()
+	time.AfterFunc(300*time.Millisecond, func() { _ = conn.Send(typeEcho) })
+	_, err = conn.Receive()
+	require.NoError(t, err)
+}

@@ -53,8 +53,9 @@ func findDeferringSocket(stream net.Conn) deferringSocket {
 type transport struct {
 	stream net.Conn
 	// socket is nil if every write may block.
-	socket         deferringSocket
-	silenceTimeout time.Duration
+	socket                   deferringSocket
+	silenceTimeout           time.Duration
+	minTimeoutRoundTripCount int
 	// silenceExtension applies to the next Read.
 	silenceExtension time.Duration
 	// longestSilence is the longest duration of a Read. It is measured only with a silence timeout.
@@ -86,6 +87,11 @@ func (t *transport) Read(buffer []byte) (int, error) {
 	size, err := t.readUntil(buffer, startTime.Add(t.silenceTimeout))
 	if size == 0 && errors.Is(err, os.ErrDeadlineExceeded) && time.Since(startTime) > t.silenceTimeout+maxDeadlineLateness {
 		size, err = t.readUntil(buffer, time.Now().Add(stallGracePeriod))
+	}
+	if size == 0 && errors.Is(err, os.ErrDeadlineExceeded) && t.minTimeoutRoundTripCount > 0 {
+		if path, pathErr := t.measurePath(); pathErr == nil {
+			size, err = t.readUntil(buffer, startTime.Add(time.Duration(t.minTimeoutRoundTripCount)*path.RoundTrip))
+		}
 	}
 	endOffset := time.Since(t.createdAt)
 	t.readEndOffset.Store(int64(endOffset))
