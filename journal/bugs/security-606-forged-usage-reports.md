@@ -7,7 +7,7 @@
 **Why an edge cannot prevent it.** A cache answers every other request of a player, so a report is all that an edge sees of it. 1,000 anonymous players behind one carrier's address and one client that imitates their reports
 send an edge the same requests. Any rule that discounts the second discounts the first.
 
-**The bound.** The cache names its viewer's `IP:PORT` in `Vaselka-Viewer-Address`. A report is active until its lease ends, and for at least the viewing time that it claims. Per channel, an edge counts 8 active reports of a connection,
+**A bound, which was undone.** fa3a3598 has it. The cache names its viewer's `IP:PORT` in `Vaselka-Viewer-Address`. A report is active until its lease ends, and for at least the viewing time that it claims. Per channel, an edge counts 8 active reports of a connection,
 and 1,024 of an address or IPv6 /64. It serves the others without counting them. Before, only the rate of requests limited a client.
 
 | 1,000 reports through the guide's recipes | Viewers |
@@ -26,9 +26,15 @@ An HTTP proxy with a public address in front of the cache must pass on its clien
 | A signed ticket from the router in each report | The router gives one to every request for `index.m3u8`. Any edge may get any report, so none can tell that a ticket was used. |
 | Counting only viewers with a `viewer_id` | Those are never sent to a CDN. |
 
-**Cost.** Two map entries per active report, for at most 262,144 of a channel. Over about 900 real viewers of one channel behind one address, at one edge, are undercounted (calculated).
+**Why it was undone.** An independent test of the change found that it undercounts honest viewers without any fault, which makes more bills wrong than a forger does.
 
-**Remains.** A client that connects for each report counts as up to 1,024 viewers per address and edge, as one with that many connections does at an edge. A CDN that does not set the field has no bound, and no vendor's recipe was written for it.
-Only the CDN's own logs have what each client has downloaded.
+| Through the guide's Varnish | With the bound | Without |
+|---|--:|--:|
+| Viewer seconds of 30 players in 20 s, behind an HTTP/2 proxy with a public address | 109 | 603 |
+| Viewers counted of 3,000 clients behind one public address | 917 to 949 | 3,000 |
 
-**Tests.** `TestReportsOfOneConnectionCountAsFewViewers`, `TestForgedReportsAreBoundedPerConnectionAndAddress`, `TestPlayersBehindOneAddressAreAllAdmitted` and `TestKnownIssueForgedReportsCountAsViewers`.
+A client that connected for each report still counted as 1,024 viewers per address and edge.
+
+**What a fix would take.** Only the CDN's own logs have what each client has downloaded, so bills would have to come from those.
+
+**Test.** `TestKnownIssueForgedReportsCountAsViewers`.

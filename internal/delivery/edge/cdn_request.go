@@ -79,7 +79,7 @@ func (s *session) openSharedStream(stream httpserver.Stream, request *httpserver
 		case attemptParameter:
 			shared.hasAttempt = true
 		case cdn.ReportParameter:
-			shared.report, shared.reportSender, shared.hasReport = cdn.ParseReport(value), cdn.ParseViewerAddress(request.ViewerAddress), true
+			shared.report, shared.hasReport = cdn.ParseReport(value), true
 		}
 	}
 	var isValid bool
@@ -181,8 +181,7 @@ func (s *shard) admitCacheChannel(name string, now time.Time) bool {
 func (s *session) recordSharedRequest(shared *sharedStream, served *channel, escapedCMCD string, now time.Time) {
 	counters := s.shard.edge.metrics.cdns[shared.cdnName]
 	counters.requests.Inc()
-	shared.channel, shared.arrivalPosition = served, served.snapshot.Load().getLastPosition()
-	if !shared.hasReport || !served.reportLimiter.Admit(shared.report, shared.reportSender, now.Sub(served.createdAt)) {
+	if shared.channel, shared.arrivalPosition = served, served.snapshot.Load().getLastPosition(); !shared.hasReport {
 		return
 	}
 	counters.viewingSeconds.Add(shared.report.ViewingTime.Seconds())

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -49,7 +48,6 @@ type sharedStream struct {
 	arrivalPosition media.Position
 	report          cdn.Report
 	// hasValidator reports that If-None-Match has mediaEntityTag.
-	reportSender                        netip.AddrPort
 	hasReport, hasAttempt, hasValidator bool
 	// isReusable reports a playlist whose URL says how new it must be. Any other must be newer than its request.
 	isMedia, isReusable bool

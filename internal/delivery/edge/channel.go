@@ -21,7 +21,6 @@ type channel struct {
 	playerReports cmcd.Counter
 	headCache     headCache
 	cdnAudience   cdn.Audience
-	reportLimiter cdn.ReportLimiter
 	viewingTime   viewingTimeMeter
 	// cacheIdleTime is the time after createdAt from which no cache counts as playing the channel.
 	cacheIdleTime atomic.Int64

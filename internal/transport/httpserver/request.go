@@ -28,7 +28,6 @@ type Request struct {
 	UserAgent      string
 	CDNSecret      string
 	VerifierSecret string
-	ViewerAddress  string
 	Origin         string
 	ForwardedFor   string
 	IsTLS, IsHTTP2 bool
@@ -90,8 +89,6 @@ func (r *Request) addField(name, value string) {
 		r.CDNSecret = value
 	case "vaselka-verifier-secret":
 		r.VerifierSecret = value
-	case "vaselka-viewer-address":
-		r.ViewerAddress = value
 	case "x-playback-session-id":
 		r.HasPlaybackSession = true
 	case "origin":
