@@ -34,5 +34,7 @@ The backup had 65 MB, and took 8.5 s (one run). A channel that is created during
 **Remains.** A name is forgotten after 31 days (`TestKnownIssueReleasedNameIsForgottenAfterItsRetention`), and if a control node of an earlier release deletes the channel, or creates or changes its successor.
 That release writes no name, and drops the field. An independent test showed all three in a mixed cluster. A recovery forgets a name that was released after its backup if it cannot read the store, if that was over 7 days ago, or if the ID has taken another name since.
 
+An independent test found a cost: if a backend creates a name before the restore, and the operator recovers again, the original channel refuses its own tokens without the claim. That stays, because they cannot be told from the other channel's.
+
 **Tests.** `TestRecoveryKeepsAReleasedName`, `TestRecoveryReleasesTheNamesThatFollowedItsBackup`, `TestTokenWithoutAChannelIDPlaysNoLaterChannel`, `TestOnlyAnotherChannelsDeletionMarksANameAsReused`, `TestTokenWithoutAChannelIDMustFollowTheReleaseOfItsName`
 and `TestTokenThatPrecedesTheCatalogDoesNotPlayAReusedName`.
