@@ -17,6 +17,8 @@ Runs of 70 s with 1% loss on three links of 80, 150 and 250 ms, side by side on 
 | Before | 48 | 22 | 5 | 11 | 97.9% |
 | After, two runs | 10, 5 | 3, 2 | 1, 0 | 0, 0 | 98.6, 98.5% |
 
+In two runs of `far-edges.yaml` itself, no request was refused as shed or took 2 s, and 3 and 2 took over 1.5 s. Four runs before had 2 to 11 of those.
+
 **Cost.** One more system call per measurement of a busy lane. The tests of narrow links passed, one run each.
 
 **What remains.** A rung's first use on a link waits for TCP's slow start, which was the one timeout above, and can shed the rung. The copies of the control lane and viewers' connections are not measured, and may collapse likewise.

@@ -44,6 +44,7 @@ and `TestCongestedSeeds`; `TestSilenceTimeoutFollowsTheRoundTrip` and `TestHands
   Alone on four busy cores, the viewer had 87 and 90% of its parts in time, where it had 3%. With two tests on those cores it had 9 and 57%, and with timeouts that follow the round trip 49 and 63%, and a fifth of the failed connections.
   Limiting a backlogged lowest lane to 8 KiB/s beyond a round trip of 700 ms gave 91 and 99% for that one channel, but another writer's lease still lapsed for 12 s, and a far archiver on a slow route would starve. It was not kept.
   A fix must also cut the copies of headers and barriers, the probes and the standby links.
+- Arbiters of an earlier release extend nothing, so the protection needs one other region's upgrade. With the fifth release in one or both, a congested region was cut off and fenced in time (one run each).
 - Far viewers get nothing while the queue is full, as before.
 - A drain waits until an arbiter's extensions have ended. One that is killed instead, and runs an earlier release within 3 s, forgets them. If the writer's region is also cut off in those 3 s, a takeover that counts on that arbiter can start before the writer stops.
 
