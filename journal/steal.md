@@ -106,6 +106,8 @@ machines that counted causes had only 3 silent writers, so the model's stalls ar
 - The first long stall of a host without a history [is a pause](bugs/hang-16-takeovers-at-the-onset-of-an-overload.md).
 - So is a stall far beyond the prediction. When one host's share rose from 5 to 45% in 8 s, 6 of 20 seeds had 1 to 5 takeovers of a silent writer among its 8 channels, and one seed moved the least watched.
   `TestWriterThatKeepsStallingLosesOnlyItsWatchedChannelsOnce` had that workload, and now has stalls that grow by 5% each. `TestKnownIssueStallBeyondItsPredictionChangesWriters` keeps the other case.
+- `TestStallsOfAllHostsMoveFewChannels` allows 9 takeovers, and so fails on some fresh seeds. Seed 4603834900 failed once, and has had none since later changes. Of it and the next 59, four had 10 to 15, each with 4 to 10 of
+  silent writers. Announcing a quarter of the stall instead of a sixth left two such seeds, and 139 takeovers instead of 140, so it was not kept.
 - An origin with one watched channel still cannot tell a late child from its own link, because a referral names no child.
 - `isOverloaded`, which infers a shared delay from round trips and disks, is still separate from the state.
 - A generation of two members replaces one that stalls for longer than it has announced. That does shorten the delay.
