@@ -92,3 +92,16 @@ func TestKnownIssueRangeFromBeforeAStallHasItsGaps(t *testing.T) {
 	require.Equal(t, 15, gapCount, "if the range has only the 2 gaps that no frame covers, make this test assert that")
 	t.Skip("expected failure of MEDIA-601: a range of 4 s has all 15 s of the stall's gaps")
 }
+
+func TestRangeWhoseFramesAreLostHasNoOtherFootage(t *testing.T) {
+	log := newStalledLog(t, 2)
+	for range 12 {
+		log.appendGap()
+	}
+	log.next.CaptureDate = testStartDate.Add(30 * time.Second)
+	log.appendSegments(2, true)
+	log.appendEnd()
+	f, query := startFixture(t, "", log), formatRangeQuery(10.5, 12.5)
+	require.Equal(t, []string{"72p/gap-10.m4s", "72p/gap-11.m4s", "72p/gap-12.m4s"}, listMediaNames(f.fetchBody("72p.m3u8" + query))[1:])
+	require.Contains(t, f.fetchRange("clip.mp4"+query, "").body, "only a gap")
+}

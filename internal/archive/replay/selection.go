@@ -73,8 +73,29 @@ func findRange(ctx context.Context, recording *archive.Recording, startDate, end
 			return segmentRange{}, err
 		}
 	}
+	if endNumber, err = excludeOtherFootage(ctx, recording, firstNumber, endNumber, startDate, endDate); err != nil {
+		return segmentRange{}, err
+	}
 	firstNumber, err = findRangeStart(ctx, recording, firstNumber, endNumber, startDate)
 	return segmentRange{firstNumber, endNumber, recording.IsEnded || !endDate.IsZero() && !recording.GetReachedDate().Before(endDate)}, err
+}
+
+// excludeOtherFootage returns endNumber if any media has the dates, and otherwise the end of their first run of gaps. A second run
+// repeats them if the host has failed within a backlog, whose media has earlier dates.
+func excludeOtherFootage(ctx context.Context, recording *archive.Recording, firstNumber, endNumber uint64, startDate, endDate time.Time) (uint64, error) {
+	gapEndNumber, isFirstRun := firstNumber+1, true
+	for segment, err := range recording.Segments(ctx, firstNumber, endNumber) {
+		if err != nil {
+			return 0, err
+		}
+		hasDates := segment.GetEndDate().After(startDate) && (endDate.IsZero() || segment.Date.Before(endDate))
+		if hasDates && hasMedia(segment) {
+			return endNumber, nil
+		} else if isFirstRun = isFirstRun && !hasMedia(segment); isFirstRun && hasDates {
+			gapEndNumber = segment.Number + 1
+		}
+	}
+	return gapEndNumber, nil
 }
 
 // findRangeStart returns the keyframe segment at which the range from startDate starts. It skips the gaps of a host's stall if the
