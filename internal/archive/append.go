@@ -157,7 +157,7 @@ func (r *Recording) addSegments(ctx context.Context, segments []*Segment, source
 // addSegment appends a segment that the recording needs, or has it replace a missing or shorter one. An expired recording
 // takes only the dates, the cues and the usage.
 func (r *Recording) addSegment(ctx context.Context, segment Segment, source SourceSegment) error {
-	descriptor, usage, usageStartDate := source.Describe(), source.Usage, segment.Date
+	descriptor, usage := source.Describe(), source.Usage
 	if err := r.removeRepeatedCaptions(ctx, &segment); err != nil {
 		return err
 	}
@@ -193,15 +193,11 @@ func (r *Recording) addSegment(ctx context.Context, segment Segment, source Sour
 		if err != nil {
 			return err
 		} else if !replaced.isPlaceholder() {
-			usage, usageStartDate = usage.selectTail(segment.Duration-replaced.Duration, segment.Duration), replaced.GetEndDate()
+			usage = usage.selectTail(segment.Duration-replaced.Duration, segment.Duration)
 		}
 	}
 	if r.extendDates(&segment); !descriptor.IsEnd {
-		repeatedTime, err := r.measureRepeatedTime(ctx, &segment, usageStartDate)
-		if err != nil {
-			return err
-		}
-		r.addUsage(segment.Date, usage.deductTime(repeatedTime))
+		r.addUsage(segment.Date, usage)
 	}
 	r.addRungs(&segment)
 	r.TargetDuration = max(r.TargetDuration, source.Records[0].TargetDuration)

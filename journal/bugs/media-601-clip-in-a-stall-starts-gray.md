@@ -7,7 +7,7 @@
 **Cause.** A range ran from the first segment with its dates to the last. The first was a gap, which the remaining gaps and the backlog's start followed.
 
 **Fix.** A range skips its leading gaps if media covers its start, or if the gaps reach over a second beyond the start of its first media. It never skips the mark of media that the recording lacks.
-Until its end, a recording counts as reaching only its newest frame (field 52 of the root). Otherwise a range would be final without the frames that a backlog may still bring.
+Until its end, a recording counts as reaching only its newest frame (field 52 of the root, and field 22 of a segment for a gap). Otherwise a range would be final without the frames that a backlog may still bring.
 
 **Result.** The same clip has 6 s and no gray picture, in one run with separate processes.
 

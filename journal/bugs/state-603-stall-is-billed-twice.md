@@ -6,13 +6,17 @@
 
 **Cause.** The writer lists gaps in the stall, and then publishes the backlog [with its true dates](../capture-time.md#late-is-not-lost). Usage charged each segment's duration.
 
-**Fix.** Usage has every segment with parts, and the dates of the host's absence that none of them covers. An append deducts what it repeats, so the order of uploads does not matter. The index marks an absence (field 22 of a segment),
-because a recording without rungs has no media anywhere. `transcoded_seconds` stays whole.
+**An attempt, which was undone.** Commit 52fb9125 billed every segment with parts, and only those dates of the gaps that none of them covers. It was independent of the order of uploads.
+But a host that stays late has the same dates as one that catches up, and its viewers watch for longer. With separate processes:
 
-**Result.** The same case gives 34.6 and 28.6, in one run with separate processes.
+| Case | Watched | `viewer_seconds` without it | With it |
+|---|---|---|---|
+| A stall of 15 s, and a backlog at three times real time | 28.6 s | 41.7 | 28.6 |
+| Two stalls of 15 s, each followed by real time | 64 s | 62.6 | 34.2 |
+| The same, for a viewer who sees no gap | 34 s | 31.6 | 4.2 |
 
-**Rejected, on paper.** Charging only what follows the recording's end date would bill nothing for an hour after a clock has stepped back by an hour.
+An independent test found the last two. The new error was as large as the old one, so no rule on dates can be right.
 
-**Cost.** Each appended segment looks at the root's segments once more. `broadcast_seconds` can be less than the replay's duration. An archiver of `e70ce452` drops the field, and stored totals are not corrected.
+**What another attempt needs.** Each record must carry the writer's time since the previous one, and usage must charge that. An archiver's own clock would not do for the segments that it gets late, or from a spool.
 
-**Test.** `TestDatesOfAStallAreBilledOnce`.
+**Test.** `TestKnownIssueStallWhoseBacklogCatchesUpIsBilledTwice`.
