@@ -180,3 +180,38 @@ func TestNativeRecipeDoesNotReplayAnEndedShow(t *testing.T) {
 	assert.False(t, harness.EvaluateScript[bool](t, page, "Boolean(globalThis.hasReplayed)"))
 	assert.Equal(t, "offline", harness.EvaluateScript[string](t, page, "playback.state"))
 }
+
+// The hls.js recipe is paused, because its timeout for a session without progress would remove the picture too.
+func TestRecipesRemoveThePictureAtATakedown(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
+	for name, test := range map[string]struct{ fileName, startScript, takedownScript string }{
+		"hlsjs":  {"hlsjs.html", "", "video.pause()"},
+		"native": {"hlsjs.html", "delete globalThis.MediaSource", "video.pause()"},
+		"shaka":  {"shaka.html", "", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			harness.StartChannel(t, cluster, name)
+			page := harness.OpenPage(t, "about:blank")
+			require.NoError(t, page.AddStartScript(t.Context(), test.startScript))
+			require.NoError(t, page.Navigate(t.Context(), harness.ServeExamples(t)+"/"+test.fileName+"?src="+cluster.PlaybackURL+"/live/"+name+"/index.m3u8"))
+			harness.WaitForScript(t, page, "globalThis.video?.getVideoPlaybackQuality().totalVideoFrames > 30")
+			require.NoError(t, page.Evaluate(t.Context(), test.takedownScript, nil))
+			harness.RunChannelCommand(t, cluster, "set", name, "--suspended")
+			harness.WaitForScript(t, page, "video.readyState === video.HAVE_NOTHING")
+		})
+	}
+}
+
+func TestNativeRecipeReloadsAFrozenPicture(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
+	harness.StartChannel(t, cluster, "shop")
+	page := harness.OpenPage(t, "about:blank")
+	require.NoError(t, page.AddStartScript(t.Context(), "delete globalThis.MediaSource"))
+	require.NoError(t, page.Navigate(t.Context(), harness.ServeExamples(t)+"/hlsjs.html?src="+cluster.PlaybackURL+"/live/shop/index.m3u8"))
+	harness.WaitForScript(t, page, "globalThis.video?.getVideoPlaybackQuality().totalVideoFrames > 30")
+	// A load resets the rate.
+	require.NoError(t, page.Evaluate(t.Context(), "video.playbackRate = 0", nil))
+	harness.WaitForScript(t, page, `video.playbackRate === 1 && playback.state === "live"`)
+}

@@ -46,6 +46,8 @@ const maxPartRoundTripMs = 100;
 const minPartRetryMs = 5000;
 const maxFailedAttemptMs = 15000;
 const watchdogIntervalMs = 100;
+/** While its picture stands still, a browser without Media Source Extensions asks the router at this interval. */
+const nativeWatchdogIntervalMs = 1000;
 
 export class Playback {
   /** @type {State} */
@@ -115,19 +117,33 @@ export class Playback {
 
   #startNativePlayback() {
     const video = this.#video;
-    const retry = () => {
-      this.state = "offline";
+    const load = () => {
+      this.#progressedAt = performance.now();
+      video.src = this.#url;
+    };
+    const retry = (state = /** @type {State} */ ("offline"), meanDelayMs = offlineRetryMs) => {
+      if (!video.src) return;
+      this.state = state;
       video.removeAttribute("src");
       video.load();
-      setTimeout(() => (video.src = this.#url), offlineRetryMs * (0.5 + Math.random()));
+      setTimeout(load, meanDelayMs * (0.5 + Math.random()));
     };
-    for (const type of ["error", "ended"]) video.addEventListener(type, retry);
+    for (const type of ["error", "ended"]) video.addEventListener(type, () => retry());
     video.addEventListener("loadedmetadata", () => {
       // A finite duration is that of an ended broadcast; see #handlePlaylist.
       if (Number.isFinite(video.duration)) retry();
       else this.state = "live";
     });
-    video.src = this.#url;
+    // The browser's own client may keep its last picture without an error, after a takedown too.
+    setInterval(async () => {
+      const hasProgressed = video.currentTime !== this.#playhead;
+      this.#playhead = video.currentTime;
+      if (hasProgressed || (video.paused && this.state === "live")) this.#progressedAt = performance.now();
+      if (hasProgressed || !video.src) return;
+      if (performance.now() - this.#progressedAt > sessionTimeoutMs) retry("connecting", 0);
+      else if (this.state === "live" && !document.hidden && await detectRefusal(this.#url)) retry("refused", refusedRetryMs);
+    }, nativeWatchdogIntervalMs);
+    load();
   }
 
   #startSession() {
@@ -239,12 +255,14 @@ export class Playback {
 
   /** @param {any} error hls.js's ErrorData. */
   #handleError(error) {
-    if (!error.fatal) {
-      const isShed = error.details === Hls.ErrorDetails.LEVEL_LOAD_ERROR && error.networkDetails?.getResponseHeader("Vaselka-Reason") === "rung-shed";
+    const statusCode = error.response?.code;
+    const reason = error.networkDetails?.getResponseHeader?.("Vaselka-Reason");
+    // After a takedown, hls.js would keep its picture and try the other rungs. A 403 without a reason may be one edge's fault.
+    if (!error.fatal && !(statusCode === 403 && reason)) {
+      const isShed = error.details === Hls.ErrorDetails.LEVEL_LOAD_ERROR && reason === "rung-shed";
       if (isShed && this.hls) this.#leaveShedRung(error.context.level);
       return;
     }
-    const statusCode = error.response?.code;
     if (statusCode === 401 || statusCode === 403) this.#restartSession("refused", refusedRetryMs);
     else if (statusCode === 404) this.#restartSession("offline", offlineRetryMs);
     else this.#restartSession("connecting", offlineRetryMs / 4);
@@ -318,6 +336,15 @@ export class Playback {
     this.#attemptCount++;
     return this.#edges.advance();
   }
+}
+
+/**
+ * @param {string} url The multivariant playlist on a router.
+ * @returns {Promise<boolean>} Whether the router refuses the access.
+ */
+async function detectRefusal(url) {
+  const response = await fetch(url.replace("/index.m3u8", "/authorize"), { cache: "no-store", signal: AbortSignal.timeout(routerTimeoutMs) }).catch(() => null);
+  return response?.status === 403;
 }
 
 /**

@@ -1,8 +1,11 @@
 // Shaka Player, tuned for deal reach (journal/stock-player-tuning.md).
 
 const retryDelayMs = 500;
+/** The mean time between attempts after a takedown, which can be lifted. */
+const refusedRetryMs = 10000;
 const maxLagSeconds = 1;
 const retryParameters = { maxAttempts: 20, baseDelay: 100, backoffFactor: 1.1 };
+const url = new URLSearchParams(location.search).get("src");
 const player = new /** @type {any} */ (globalThis).shaka.Player();
 player.configure(player.getConfigurationForLowLatency());
 player.configurationForLowLatency({});
@@ -24,8 +27,25 @@ player.configure({
 
 /** Loads the stream afresh until that succeeds. */
 function loadStream() {
-  player.load(new URLSearchParams(location.search).get("src")).catch(() => setTimeout(loadStream, retryDelayMs));
+  player.load(url).catch(() => setTimeout(loadStream, retryDelayMs));
 }
+
+let isWaiting = false;
+
+/** Removes the picture, and loads the stream again until it is live. A suspension ends the broadcast, which must not be replayed. */
+async function waitForLiveStream() {
+  isWaiting = true;
+  do {
+    await player.unload();
+    await new Promise((resolve) => setTimeout(resolve, refusedRetryMs * (0.5 + Math.random())));
+  } while (!await player.load(url).then(() => player.isLive(), () => false));
+  isWaiting = false;
+}
+
+// After a takedown, Shaka Player would keep its picture. A 403 without a reason may be one edge's fault.
+player.addEventListener("downloadfailed", (/** @type {any} */ { httpResponseCode, error }) => {
+  if (httpResponseCode === 403 && error.data[3]?.["vaselka-reason"] && player.isFullyLoaded() && !isWaiting) void waitForLiveStream();
+});
 
 const video = /** @type {HTMLVideoElement} */ (document.getElementById("video"));
 // Shaka Player only speeds up after a stall, so the page seeks.
