@@ -56,7 +56,8 @@ roles:
     replicasPerZone: 1
     drainSeconds: 20
     resources: {requests: {cpu: 1, memory: 1Gi}, limits: {memory: 1Gi}}
-    # The load balancer needs this time to notice a drain.
+    # The load balancer needs these times to notice a pod's deletion, and a drain. The first needs Kubernetes 1.30.
+    preStopSeconds: 10
     settings: {drain-delay: 10s, workers: 1}
   edge:
     replicasPerZone: 1

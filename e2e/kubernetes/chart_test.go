@@ -136,6 +136,9 @@ func TestHelmChart(t *testing.T) {
 	i := installChart(t)
 	for name, running := range i.pods {
 		assert.Equal(t, strings.Split(name, "-")[2]+"1", running.Spec.NodeName, "%s runs in its zone", name)
+		if strings.Contains(name, "-router-") {
+			assert.Equal(t, 10, running.Spec.Containers[0].Lifecycle.PreStop.Sleep.Seconds, "%s stays ready until its load balancer has noticed a deletion", name)
+		}
 		directory := filepath.Join(i.directory, running.Metadata.UID+"secrets")
 		keyPaths, err := filepath.Glob(directory + "/node-*.key")
 		require.NoError(t, err)

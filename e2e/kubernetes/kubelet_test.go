@@ -46,6 +46,9 @@ type container struct {
 	}
 	VolumeMounts                  []struct{ Name, MountPath string }
 	LivenessProbe, ReadinessProbe probe
+	Lifecycle                     struct {
+		PreStop struct{ Sleep struct{ Seconds int } }
+	}
 }
 
 type pod struct {

@@ -55,7 +55,7 @@ spec:
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       {{- end }}
-      terminationGracePeriodSeconds: {{ add $config.drainSeconds 30 }}
+      terminationGracePeriodSeconds: {{ add $config.drainSeconds ($config.preStopSeconds | default 0) 30 }}
       automountServiceAccountToken: false
       enableServiceLinks: false
       {{- with $.Values.images.pullSecrets }}
@@ -106,6 +106,10 @@ spec:
           # An overloaded node is slow, and a restart would add to the load.
           livenessProbe: {httpGet: {path: /livez, port: metrics}, periodSeconds: 10, timeoutSeconds: 10, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /healthz, port: metrics}, periodSeconds: 2, timeoutSeconds: 2, failureThreshold: 2}
+          {{- if and $config.preStopSeconds (semverCompare ">=1.30.0-0" $.Capabilities.KubeVersion.Version) }}
+          # kube-proxy forwards to a terminating pod only while its readiness probe passes, which SIGTERM ends.
+          lifecycle: {preStop: {sleep: {seconds: {{ $config.preStopSeconds }}}}}
+          {{- end }}
           resources: {{- toYaml $config.resources | nindent 12 }}
           securityContext:
             allowPrivilegeEscalation: false
