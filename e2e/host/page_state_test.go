@@ -39,7 +39,7 @@ func TestHostPageGuessesNoState(t *testing.T) {
 	for _, test := range []struct {
 		name string
 		run  func(*testing.T, *harness.RecordedChannel, *browser.Browser)
-	}{{"reports", testFailingReports}, {"reload", testReload}, {"edges", testEveryEdgeDown}, {"router", testEveryRouterDown}, {"origins", testEveryOriginDown}} {
+	}{{"reports", testFailingReports}, {"reload", testReload}, {"back", testEndAfterBack}, {"edges", testEveryEdgeDown}, {"router", testEveryRouterDown}, {"origins", testEveryOriginDown}} {
 		t.Run(test.name, func(t *testing.T) {
 			current := harness.RecordHostedChannel(t, cluster, test.name)
 			page := openHostPage(t, strings.Replace(current.FormatHostURL(), cluster.PlaybackURL, proxy.URL+"/tv", 1))
@@ -86,6 +86,22 @@ func testReload(t *testing.T, current *harness.RecordedChannel, page *browser.Br
 	assert.Equal(t, "ended", current.FetchState(t))
 	reloadPage(t, page)
 	waitForHostState(t, page, "idle")
+}
+
+func testEndAfterBack(t *testing.T, current *harness.RecordedChannel, page *browser.Browser) {
+	harness.WaitForScript(t, page, "history.state?.broadcastID")
+	require.NoError(t, page.Navigate(t.Context(), current.Cluster.PlaybackURL+"/livez"))
+	require.NoError(t, page.Evaluate(t.Context(), "void setTimeout(() => history.back())", nil))
+	harness.WaitForScript(t, page, `document.getElementById("end-left-button")?.checkVisibility()`)
+	harness.WaitForText(t, page, "notice", "may still be waiting")
+	harness.CheckLayouts(t, page, "host-left")
+	assert.NotEqual(t, "ended", current.FetchState(t))
+	require.NoError(t, page.Evaluate(t.Context(), "void (RTCPeerConnection = function () { globalThis.hasSession = true })", nil))
+	pressButton(t, page, "end-left")
+	pressButton(t, page, "end")
+	waitForHostState(t, page, "ended")
+	assert.Equal(t, "ended", current.FetchState(t))
+	assert.False(t, harness.EvaluateScript[bool](t, page, `Boolean(globalThis.hasSession) || document.getElementById("end-left-button").checkVisibility()`))
 }
 
 func testEveryEdgeDown(t *testing.T, current *harness.RecordedChannel, page *browser.Browser) {

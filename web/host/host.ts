@@ -29,6 +29,8 @@ let cameraNotice = "Waiting for the camera and the microphone…";
 let isCameraBusy = false;
 /** The broadcast from before a reload, until the page continues it. */
 let interruptedBroadcastID = savedState.broadcastID;
+/** The page offers to end this broadcast, until the host ends it or goes live. */
+let { leftBroadcastID } = savedState;
 
 function getButton(name: string): HTMLButtonElement {
   return getElement(`${name}-button`) as HTMLButtonElement;
@@ -49,6 +51,7 @@ function selectNotice({ state, errorReason, errorMessage }: Status): string {
   if (state === "ended" && errorReason === "ended") return "Your show was ended, but not from this page. Viewers no longer see you.";
   if (state === "ended" && errorReason === "timed_out") return "Your show ended while this page was away. Viewers no longer see you.";
   if (state === "idle" && interruptedBroadcastID) return "Your show is waiting, but this is another camera. Go live to continue with it.";
+  if (state === "idle" && leftBroadcastID) return "Viewers may still be waiting for your show. Go live, or end it.";
   if (state === "ended") return "Your show has ended. Viewers no longer see you.";
   return state === "connecting" && errorMessage ? `Not live yet, and still trying (${errorMessage}).` : "";
 }
@@ -70,7 +73,7 @@ function selectWarning({ state, isLate, isUnconfirmed, isStandby, canDeliver, is
 
 function renderPage(publisher: Publisher): void {
   const status = publisher.getStatus();
-  saveState({ ...interruptedBroadcastID ? savedState : { camera: camera.selection, broadcastID: status.broadcastID }, isMuted: camera.isMuted });
+  saveState({ ...interruptedBroadcastID ? savedState : { camera: camera.selection, broadcastID: status.broadcastID, leftBroadcastID }, isMuted: camera.isMuted });
   const isDoubtful = status.isUnconfirmed || status.isDeliveryUnknown;
   setText("state", status.isStandby ? "Standby" : isDoubtful ? "Unconfirmed" : stateLabels[status.state]);
   getElement("state").classList.toggle("undelivered", isDoubtful || status.canDeliver === false);
@@ -82,15 +85,25 @@ function renderPage(publisher: Publisher): void {
   getButton("live").classList.toggle("active", isActive(status.state));
   getButton("live").disabled = getButton("mute").disabled = Boolean(cameraNotice) && !isActive(status.state);
   getButton("live").disabled ||= status.state === "ending";
-  if (!isActive(status.state)) dialog.close();
+  getButton("end-left").hidden = !leftBroadcastID;
+  getButton("end-left").disabled = Boolean(cameraNotice);
+  if (!isActive(status.state) && !leftBroadcastID) dialog.close();
   getButton("mute").setAttribute("aria-pressed", String(camera.isMuted));
   getButton("flip").disabled = !camera.canFlip || isCameraBusy;
 }
 
 function goLive(publisher: Publisher): void {
   const broadcastID = interruptedBroadcastID;
-  interruptedBroadcastID = undefined;
+  interruptedBroadcastID = leftBroadcastID = undefined;
   publisher.start(camera.stream, { broadcastID });
+}
+
+function endShow(publisher: Publisher): void {
+  const broadcastID = leftBroadcastID;
+  leftBroadcastID = undefined;
+  // The start only names the broadcast. The stop follows before a session exists, so no media is sent.
+  if (broadcastID) publisher.start(camera.stream, { broadcastID });
+  void publisher.stop();
 }
 
 /** Runs one operation of the camera at a time, and passes its tracks on. */
@@ -121,7 +134,8 @@ function acquireDevices(publisher: Publisher): void {
 function startPage(publisher: Publisher): void {
   camera.setMuted(Boolean(savedState.isMuted));
   getButton("live").onclick = () => (isActive(publisher.state) ? dialog.showModal() : goLive(publisher));
-  getButton("end").onclick = () => publisher.stop();
+  getButton("end-left").onclick = () => dialog.showModal();
+  getButton("end").onclick = () => endShow(publisher);
   getButton("mute").onclick = () => camera.setMuted(!camera.isMuted);
   getButton("flip").onclick = () => updateCamera(publisher, "flip");
   document.addEventListener("visibilitychange", () => acquireDevices(publisher));

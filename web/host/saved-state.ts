@@ -7,12 +7,15 @@ export interface SavedState {
   camera?: CameraSelection;
   /** Set while the page publishes to a broadcast. */
   broadcastID?: string;
+  /** The broadcast that the page published to when the host left it for another page. */
+  leftBroadcastID?: string;
 }
 
 /** Only a reload continues the broadcast. A host who returns from another page may not expect to be live. */
 export function loadState(): SavedState {
   const [navigation] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
-  return { ...history.state, ...navigation?.type !== "reload" && { broadcastID: undefined } };
+  const state: SavedState = { ...history.state };
+  return navigation?.type === "reload" ? state : { ...state, broadcastID: undefined, leftBroadcastID: state.broadcastID ?? state.leftBroadcastID };
 }
 
 /** Safari limits the rate of replaceState, so an unchanged state is not written. */
