@@ -130,3 +130,21 @@ func TestPauseEndsTheRequestsForARecording(t *testing.T) {
 	runScript(t, page, "playback.setPaused(true)")
 	harness.WaitForScript(t, page, "globalThis.hasRejected")
 }
+
+func TestReplayReportsALostNetwork(t *testing.T) {
+	t.Parallel()
+	s := startShow(t)
+	s.addCounter(60, "", 72)
+	s.writeEnd()
+	page := harness.OpenPage(t, s.cluster.PlaybackURL+"/watch/shop?broadcast=latest")
+	harness.WaitForScript(t, page, `playback.state === "replay"`)
+	runScript(t, page, `{
+		const fetchDirectly = fetch;
+		globalThis.isOffline = true;
+		globalThis.fetch = (url, options) => (isOffline ? Promise.reject(new TypeError("Failed to fetch")) : fetchDirectly(url, options));
+		video.playbackRate = 4;
+	}`)
+	harness.WaitForText(t, page, "notice", "no connection")
+	runScript(t, page, `globalThis.lastDate = playback.getStatus().captureDate, video.playbackRate = 1, isOffline = false, dispatchEvent(new Event("online"))`)
+	harness.WaitForScript(t, page, `playback.state === "replay" && playback.getStatus().captureDate > lastDate + 2000 && !playback.getStatus().isReconnecting`)
+}

@@ -23,7 +23,7 @@ export interface Status {
   isLatencyEstimated: boolean;
   /** From capture to ingest. It grows when the host's uplink is too slow. */
   sourceDelaySeconds: number;
-  /** The channel has had neither a current playlist nor media bytes for 3 s. */
+  /** The channel has had neither a current playlist nor media bytes for 3 s, or a replay has neither a buffer nor an edge. */
   isReconnecting: boolean;
   rungName?: string;
   /** The rung's nominal rate in bit/s. */

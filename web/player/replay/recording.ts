@@ -107,6 +107,8 @@ export class Recording {
   readonly liveURL: string;
   /** It is "latest" only until the router has answered. */
   broadcastID: string;
+  /** Every known edge has failed since the last successful request. */
+  isUnreachable = false;
   /** The recording's directory on each edge that has not failed, the one in use first. */
   #directories: string[] = [];
   /** The directory that has failed last, or "". */
@@ -178,12 +180,15 @@ export class Recording {
     for (let delayMs = minRetryDelayMs; ;) {
       let directory = this.directory;
       try {
-        return await makeRequest((directory ||= await this.#findEdges(signal)));
+        const result = await makeRequest((directory ||= await this.#findEdges(signal)));
+        this.isUnreachable = false;
+        return result;
       } catch (error) {
         if (signal.aborted || (error instanceof RefusalError && !(directory && error instanceof AccessError))) throw error;
         if (directory === this.directory) this.#failedDirectory = this.#directories.shift() ?? this.#failedDirectory;
       }
       if (this.directory) continue;
+      this.isUnreachable = true;
       await sleep(delayMs * (0.5 + Math.random()), signal);
       delayMs = Math.min(2 * delayMs, maxRetryDelayMs);
     }

@@ -111,7 +111,8 @@ export abstract class Replay implements Playback {
     const listing = findListing(0) ?? findListing(maxDateErrorMs);
     return {
       ...picture, hasEnded: picture.hasEnded || this.#isRefused, cues: listing?.cues ?? [], isSeeking: this.targetDate !== undefined,
-      error: picture.error ?? this.#error, isHostAway: false, isPlaylistCurrent: true, sourceDelayMs: 0, server: this.recording.directory && new URL(this.recording.directory).origin,
+      error: picture.error ?? this.#error, isHostAway: false, isPlaylistCurrent: picture.hasMedia || !this.recording.isUnreachable,
+      sourceDelayMs: 0, server: this.recording.directory && new URL(this.recording.directory).origin,
     };
   }
 
