@@ -89,6 +89,12 @@ func TestUp(t *testing.T) {
 	harness.RunVaselka(t, "channel", "create", "mine", "--data-dir", dataDirectory)
 	assert.Contains(t, harness.RunFailingVaselka(t, "up", "--base-port=0", "--data-dir", dataDirectory), "in use by another cluster")
 
+	harness.RunVaselka(t, "channel", "set", "demo-1", "--suspended", "--data-dir", dataDirectory)
+	harness.RunVaselka(t, "channel", "set", "demo-1", "--suspended=false", "--data-dir", dataDirectory)
+	harness.WaitUntil(t, "demo-1 to be live after its suspension", func() bool {
+		return regexp.MustCompile(`demo-1 .* ok\n`).MatchString(harness.RunVaselka(t, "channel", "list", "--data-dir", dataDirectory))
+	})
+
 	// A node's command restarts it, from another working directory.
 	node := first.Nodes[len(first.Nodes)-1]
 	require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))

@@ -19,11 +19,14 @@ import (
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
 	"vaselka/internal/node/launcher"
+	"vaselka/internal/origin/native"
+	"vaselka/internal/transport/wait"
 )
 
 const (
-	announcementInterval = 30 * time.Second
-	playbackTimeout      = time.Minute
+	announcementInterval    = 30 * time.Second
+	playbackTimeout         = time.Minute
+	suspensionRetryInterval = 2 * time.Second
 	// These keep the recordings of any number of synthetic channels small. A whole ladder takes 77 MB a minute.
 	retentionSeconds          = 120
 	fullyRecordedChannelCount = 4
@@ -84,7 +87,7 @@ func runCluster(ctx context.Context, config Config) error {
 				return fmt.Errorf("channel %s is private: set VASELKA_PLAYBACK_KEY_FILE, or use another --data-dir: %w", name, err)
 			}
 			tasks.Go(func() {
-				if err := host.Run(ctx); err != nil {
+				if err := runHost(ctx, host); err != nil {
 					fmt.Fprintln(config.Output, "A synthetic encoder has stopped:", err)
 				}
 			})
@@ -118,6 +121,17 @@ func runCluster(ctx context.Context, config Config) error {
 	}
 	<-ctx.Done()
 	return nil
+}
+
+// runHost is host.Run, which it repeats while a moderator has suspended the channel.
+func runHost(ctx context.Context, host *encoder.Host) error {
+	for {
+		err := host.Run(ctx)
+		if err == nil || native.GetRefusal(err).Reason != native.ReasonChannelSuspended {
+			return err
+		}
+		wait.Sleep(ctx, suspensionRetryInterval)
+	}
 }
 
 // NewHost creates a channel, or gives an existing one a new key, and returns a synthetic encoder for it.
