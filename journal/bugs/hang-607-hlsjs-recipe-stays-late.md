@@ -7,7 +7,7 @@
 | At a round trip of 120 ms, after 15 s at 400 ms and an outage of 2 s, the page stayed 3.3 to 4.1 s late. Deal reach was 0 in 3 of 3 runs. | The session had changed to whole segments, with which hls.js never speeds up, and had raised its latency limit. Only a first byte within 100 ms undid that. | After 5 s, a first byte within a part's duration undoes it too. The delay doubles while each attempt fails within 15 s. In one run, deal reach was 1.0, at 1.9 s. |
 | Without Media Source Extensions, an ended show played again as "live". | The retry loaded the ended playlist, which stays for a window. | A source with a finite duration is removed, and retried. |
 
-**Cost.** A viewer whose round trip is just below a part's duration can freeze again at each attempt. That was not measured.
+**Cost.** A viewer whose round trip is just below a part's duration can freeze again at each attempt. An independent run of 100 s at 150, 175 and 192 ms found no such cycle: deal reach was 0.97, 0.98 and 1.0 with one stall each, against 0, 1.0 and 1.0 with none before.
 
 **What failed.** With `pause()` in `loadedmetadata`, Chromium still sent `playing`.
 
