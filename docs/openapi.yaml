@@ -101,7 +101,7 @@ paths:
       summary: Start a cue at the frame captured at a given time
       description: >-
         A repeated request returns the same cue. 409 if the channel is not broadcasting, or the ID has other attributes, another
-        start_date or has left the playlists; 429 above 2 starts and updates per second, in bursts of 16, above 16 KiB in a playlist, or
+        start_date or has left the playlists; 429 above 2 starts per second, in bursts of 16, above 16 KiB in a playlist, or
         while etcd or the webhook queue is too full.
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/CreateCueRequest" } } } }
       responses:
@@ -130,7 +130,7 @@ paths:
       summary: Set attributes of a running cue from the next frame on
       description: >-
         An empty value removes its attribute. 404 if the cue is not running, unless it already has these values. 409 if later updates have
-        set all that it would change (503 if only some), `sequence` does not rise (503 if it is too old to be recognized), the cue has run for longer than `duration`, or its text would exceed 2 KiB. 429 as for a start.
+        set all that it would change (503 if only some), `sequence` does not rise (503 if it is too old to be recognized), the cue has run for longer than `duration`, or its text would exceed 2 KiB. 429 as for a start, but above 25 updates per second, in bursts of 50.
       requestBody:
         required: true
         content:
@@ -564,7 +564,7 @@ components:
         labels: { $ref: "#/components/schemas/Labels" }
     Labels:
       type: object
-      description: Your own attributes of a channel. A change replaces all of them.
+      description: Your own attributes of a channel. A change replaces all of them. A value has up to 256 bytes.
       maxProperties: 32
       propertyNames: { pattern: "^[A-Za-z0-9][A-Za-z0-9_./-]{0,62}$" }
       additionalProperties: { type: string, maxLength: 256 }
@@ -1001,7 +1001,7 @@ components:
     Scopes:
       type: array
       description: >-
-        `read` gets channels and nodes; `cues` allows everything below /cues and /captions; `playback` issues playback tokens; `channels`
+        `read` gets channels, outputs, broadcasts, usage, nodes, regions and pathways; `cues` allows everything below /cues and /captions; `playback` allows everything below /tokens and /viewers; `channels`
         allows the other changes below /v1/channels; `admin` allows every operation.
       items: { type: string, enum: [read, cues, playback, channels, admin] }
     RestoreResult:
