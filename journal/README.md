@@ -4,6 +4,7 @@ One entry for each design decision: the problem, the options with their figures,
 entry's figures belong to the commits that it names. [`docs/`](../docs) has the current ones.
 
 [`bugs/`](bugs) has one entry for each bug, and [what the fixes cost](cost-of-the-fixes.md) together is measured separately.
+[Open bugs](open-bugs.md) says what each remaining fix would take, and lists the unconfirmed leads.
 
 | Subject | Entry | Question |
 |---|---|---|

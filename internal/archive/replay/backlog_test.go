@@ -105,3 +105,17 @@ func TestRangeWhoseFramesAreLostHasNoOtherFootage(t *testing.T) {
 	require.Equal(t, []string{"72p/gap-10.m4s", "72p/gap-11.m4s", "72p/gap-12.m4s"}, listMediaNames(f.fetchBody("72p.m3u8" + query))[1:])
 	require.Contains(t, f.fetchRange("clip.mp4"+query, "").body, "only a gap")
 }
+
+func TestKnownIssueRangeFromLostFramesBeginsWithEarlierFootage(t *testing.T) {
+	log := newStalledLog(t, 2)
+	for range 12 {
+		log.appendGap()
+	}
+	log.next.CaptureDate = testStartDate.Add(19 * time.Second)
+	log.appendSegments(2, true)
+	log.appendEnd()
+	playlist := startFixture(t, "", log).fetchBody("72p.m3u8" + formatRangeQuery(16.5, 20.5))
+	require.Contains(t, playlist, "72p/32.m4s", "the range has its own frames")
+	require.Contains(t, playlist, "72p/18.m4s", "if the range has no frame from before its start, make this test assert that")
+	t.Skip("expected failure of MEDIA-601: a range from 16.5 s begins with the frames of 5 to 7 s")
+}
