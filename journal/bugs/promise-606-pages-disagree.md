@@ -18,7 +18,7 @@
 | C-102 | Which changes get 202 | Corrected: holds, regions and pathways get 503 instead. |
 | C-104 | Video without capacity for a repair | Corrected: it is gray. |
 | C-108, C-113 | What the checker compares | Corrected: the history's cues, which are not thinned, and synthetic channels |
-| C-8, C-110, C-111 | A cut-off region pauses others; a confirmed caption is lost; two webhooks for one update | Fixed in the code, with HANG-604, LOSS-602 and STATE-601 |
+| C-8, C-110, C-111 | A cut-off region pauses others; a confirmed caption is lost; two webhooks for one update | Fixed in the code, with [PROMISE-605](promise-605-regions-miss-their-time-targets.md), LOSS-602 and STATE-601 |
 | C-13 | The bitrate in a zone's loss | Both figures hold: 26% with 11,000 viewers, and 12% with 6,500 on 100 channels. |
 | C-107 | Gaps at a recording's end | Only the host's absence is left out, which has no listed part. |
 | C-1 | A far edge lists a rung before it fits. | Open: HANG-607 |
