@@ -46,8 +46,6 @@ type heartbeat struct {
 	// RoundTrip is that to Leader, or 0 if it is unknown.
 	RoundTrip      time.Duration `json:"round_trip_nanoseconds"`
 	IsLeaderSilent bool          `json:"leader_silent"`
-	// IsLeaderLate reports, with regions, that half of the silence timeout has passed.
-	IsLeaderLate bool `json:"leader_late,omitempty"`
 }
 
 type receivedHeartbeat struct {
@@ -90,25 +88,15 @@ func (h *heartbeats) recordTick(now time.Time) {
 	h.tickedAt = now
 }
 
-// measureSilence returns how long this process has run without a heartbeat of a member.
-func (h *heartbeats) measureSilence(id types.ID, now time.Time) time.Duration {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if now.Sub(h.tickedAt) > h.silenceTimeout/2 {
-		return 0
-	}
-	return min(now.Sub(h.resumedAt), now.Sub(h.received[id].receivedAt))
-}
-
+// isSilent reports whether this process has run for silenceTimeout without a heartbeat of a member.
 func (h *heartbeats) isSilent(id types.ID, now time.Time) bool {
-	silence := h.measureSilence(id, now)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	timeout := h.silenceTimeout
 	if h.followsGaps && now.Sub(h.longestGapAt) < gapRetention {
 		timeout = max(timeout, min(2*h.longestGap, maxSilenceTimeout))
 	}
-	return silence > timeout
+	return now.Sub(h.tickedAt) <= h.silenceTimeout/2 && min(now.Sub(h.resumedAt), now.Sub(h.received[id].receivedAt)) > timeout
 }
 
 // recordHeartbeat takes the time since the previous heartbeat of the same stream, or 0.
@@ -130,26 +118,18 @@ func (h *heartbeats) getNewest(id types.ID) receivedHeartbeat {
 func (h *heartbeats) describeLeader(leader types.ID, now time.Time) heartbeat {
 	newest := h.getNewest(leader)
 	// A stream that has not reconnected since an earlier outage says nothing about the present leader.
-	isRecent := now.Sub(newest.receivedAt) < handshakeTimeout
-	return heartbeat{
-		Leader: leader, RoundTrip: newest.senderRoundTrip, IsLeaderSilent: isRecent && h.isSilent(leader, now),
-		IsLeaderLate: isRecent && !h.followsGaps && h.measureSilence(leader, now) > h.silenceTimeout/2,
-	}
+	return heartbeat{Leader: leader, RoundTrip: newest.senderRoundTrip, IsLeaderSilent: h.isSilent(leader, now) && now.Sub(newest.receivedAt) < handshakeTimeout}
 }
 
-// isLeaderSilent reports whether this member and enough others for a majority of voters hear nothing from leader. One that is farther from
-// it need only find it late: its silence has begun later, and its report takes time. This member's link retransmits sooner, so
-// a lost segment does not silence it for the whole timeout.
+// isLeaderSilent reports whether this member and enough others for a majority of voters hear nothing from leader.
 func (h *heartbeats) isLeaderSilent(leader types.ID, voters []*membership.Member, now time.Time) bool {
-	own, silentCount := h.describeLeader(leader, now), 1
+	silentCount := 1
 	for _, voter := range voters {
-		newest := h.getNewest(voter.ID)
-		isSilent := newest.IsLeaderSilent || newest.IsLeaderLate && newest.RoundTrip > own.RoundTrip+distanceResolution
-		if newest.Leader == leader && isSilent && now.Sub(newest.receivedAt) < h.silenceTimeout {
+		if newest := h.getNewest(voter.ID); newest.Leader == leader && newest.IsLeaderSilent && now.Sub(newest.receivedAt) < h.silenceTimeout {
 			silentCount++
 		}
 	}
-	return own.IsLeaderSilent && silentCount > len(voters)/2
+	return h.describeLeader(leader, now).IsLeaderSilent && silentCount > len(voters)/2
 }
 
 // rankSuccessors takes the voters in the order of their IDs. It returns those other than leader, the nearest to it first if all

@@ -38,27 +38,6 @@ func TestLeaderIsSilentOnlyForAMajority(t *testing.T) {
 	}
 }
 
-func TestFartherMemberNeedsOnlyFindTheLeaderLate(t *testing.T) {
-	now := time.Now()
-	newMember := func(roundTrip, leaderAge time.Duration) *heartbeats {
-		h := newHeartbeats(true)
-		h.tickedAt, h.received[3] = now, receivedHeartbeat{receivedAt: now.Add(-leaderAge * time.Millisecond), senderRoundTrip: roundTrip * time.Millisecond}
-		return h
-	}
-	for name, test := range map[string]struct {
-		own, other *heartbeats
-		isSilent   bool
-	}{
-		"the farther member finds it late": {newMember(80, 310), newMember(170, 160), true},
-		"the farther member hears it":      {newMember(80, 310), newMember(170, 140), false},
-		"the nearer member finds it late":  {newMember(170, 310), newMember(80, 160), false},
-		"both find it only late":           {newMember(80, 290), newMember(170, 290), false},
-	} {
-		test.own.received[2] = receivedHeartbeat{heartbeat: test.other.describeLeader(3, now), receivedAt: now}
-		assert.Equal(t, test.isSilent, test.own.isLeaderSilent(3, testVoters, now), name)
-	}
-}
-
 func TestOwnStallIsNoSilence(t *testing.T) {
 	h, now := newHeartbeats(false), time.Now()
 	runFor := func(duration time.Duration) {
