@@ -212,8 +212,6 @@ func (n *testNode) WatchState(name string) {
 	}
 }
 
-func (*testNode) ReadQuorumTime(done func(time.Duration)) { done(0) }
-
 func (n *testNode) RequestStateConfirmation() {
 	n.schedule(0, func() {
 		if !n.cluster.isEtcdDown && !n.isUnconfirmed {

@@ -31,8 +31,6 @@ type Environment interface {
 	RequestBroadcastConfirmation()
 	// RequestStateConfirmation asks for an early Node.ConfirmStates.
 	RequestStateConfirmation()
-	// ReadQuorumTime passes done an uptime at or after which a majority of etcd's members ran, or 0. It needs no round trip between regions.
-	ReadQuorumTime(done func(uptime time.Duration))
 }
 
 // StateSwap replaces Previous, the state that a channel's key has at Revision, with Next.

@@ -72,7 +72,6 @@ type Node struct {
 	stateConfirmedAt time.Duration
 	// confirmationDelay is the age that stateConfirmedAt had when it was set.
 	confirmationDelay time.Duration
-	etcdQuorum        etcdQuorum
 	// resumedAt is the end of the last pause. Silence before it says nothing about other nodes.
 	resumedAt time.Duration
 	// pauseEndTimes is newest first.
@@ -153,7 +152,7 @@ func (n *Node) Tick() {
 		n.expireProcessClocks()
 	}
 	n.updateRegionFitness()
-	n.checkQuorumAfterSilence()
+	n.confirmStatesAfterSilence()
 	n.expireAbsenceChecks()
 	n.swaps.isCollecting = true
 	n.maintainWriters()

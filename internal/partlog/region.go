@@ -76,42 +76,18 @@ func (t *takeover) replacesIntentWithRead() bool {
 	return n.config.Self.Region != "" && t.channel.writer == nil && (t.cause != CauseHandover || t.isDistant()) && n.areStatesFresh()
 }
 
-// maySkipIntent reports whether the writer refuses connections, as after its exit, or etcd has had a quorum since the writer last worked. Nothing undoes a seal, so
+// maySkipIntent reports whether the writer refuses connections, as after its exit, or etcd has answered since the writer last worked. Nothing undoes a seal, so
 // a writer that is only late must keep its stores if etcd has failed first.
 func (t *takeover) maySkipIntent() bool {
 	workedAt := min(t.startedAt, cmp.Or(t.channel.findWriterWorkedAt(), t.startedAt))
-	return t.replacesIntentWithRead() && (t.isWriterRefusing || t.node.findQuorumTime() >= workedAt)
+	return t.replacesIntentWithRead() && (t.isWriterRefusing || t.node.stateConfirmedAt >= workedAt)
 }
 
-// quorumReadInterval is the least time between a node's calls of Environment.ReadQuorumTime.
-const quorumReadInterval = 2 * TickInterval
-
-// etcdQuorum is what the nearest member of etcd has said of the others. A linearizable read proves more, but takes as long as a write,
-// and up to twice as long behind another read.
-type etcdQuorum struct {
-	heardAt, requestedAt time.Duration
-	isReading            bool
-}
-
-// findQuorumTime returns a time at or after which a majority of etcd's members ran.
-func (n *Node) findQuorumTime() time.Duration { return max(n.stateConfirmedAt, n.etcdQuorum.heardAt) }
-
-func (n *Node) readQuorumTime() {
-	q := &n.etcdQuorum
-	if q.isReading || n.readClock()-q.requestedAt < quorumReadInterval-TickInterval/2 {
-		return
-	}
-	q.isReading, q.requestedAt = true, n.readClock()
-	n.environment.ReadQuorumTime(func(uptime time.Duration) {
-		q.isReading, q.heardAt = false, max(q.heardAt, uptime+clockOffset)
-	})
-}
-
-// checkQuorumAfterSilence starts the read of maySkipIntent while a writer's encoders still wait for it.
-func (n *Node) checkQuorumAfterSilence() {
-	isOverdue := func(p *peer) bool { return p.workedAt > n.findQuorumTime() && n.tickedAt-p.workedAt >= witnessedAge }
+// confirmStatesAfterSilence starts the read of maySkipIntent while a writer's encoders still wait for it.
+func (n *Node) confirmStatesAfterSilence() {
+	isOverdue := func(p *peer) bool { return p.workedAt > n.stateConfirmedAt && n.tickedAt-p.workedAt >= witnessedAge }
 	if n.config.Self.Region != "" && n.areStatesFresh() && slices.ContainsFunc(n.peers, isOverdue) {
-		n.readQuorumTime()
+		n.environment.RequestStateConfirmation()
 	}
 }
 

@@ -165,8 +165,7 @@ func (t *takeover) advance() {
 		case t.maySkipIntent() || t.isWriterProvenStopped() || c.finalReport != nil:
 			t.sealMembers()
 		case t.replacesIntentWithRead():
-			t.node.readQuorumTime()
-			t.node.environment.RequestStateConfirmation() // The nearest member may be cut off, or have an earlier release.
+			t.node.environment.RequestStateConfirmation()
 		case !t.awaitsWitnesses():
 			t.proposeIntent()
 		}

@@ -69,37 +69,26 @@ func (c *Client) findNearerMember(ctx context.Context, memberIndex int) <-chan i
 }
 
 func (c *Client) pingMembers(ctx context.Context) attempt[*etcdserverpb.TxnResponse] {
-	return c.raceMembers(ctx, c.buildPingRequest())
-}
-
-func (c *Client) buildPingRequest() *etcdserverpb.TxnRequest {
 	read := NewTable[string](c, historyTableName).buildGetRequest(historyKey)
 	read.Serializable = true
-	return &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{buildReadOperation(read)}}
+	return c.raceMembers(ctx, &etcdserverpb.TxnRequest{Success: []*etcdserverpb.RequestOp{buildReadOperation(read)}})
 }
 
-// raceMembers is raceRequests for a transaction of reads.
-func (c *Client) raceMembers(ctx context.Context, request *etcdserverpb.TxnRequest) attempt[*etcdserverpb.TxnResponse] {
-	return raceRequests(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.TxnResponse, error) {
-		return member.Txn(ctx, request)
-	})
-}
-
-// raceRequests sends request to all members, and returns the first success or the last failure.
-func raceRequests[R any](ctx context.Context, client *Client, request func(context.Context, *member) (R, error)) (result attempt[R]) {
+// raceMembers sends a transaction of reads to all members, and returns the first success or the last failure.
+func (c *Client) raceMembers(ctx context.Context, request *etcdserverpb.TxnRequest) (result attempt[*etcdserverpb.TxnResponse]) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	results := make(chan attempt[R], len(client.members))
-	for index, member := range client.members {
+	results := make(chan attempt[*etcdserverpb.TxnResponse], len(c.members))
+	for index, member := range c.members {
 		go func() {
-			response, err := request(ctx, member)
+			response, err := member.Txn(ctx, request)
 			for errors.Is(err, rpctypes.ErrGRPCLeaderChanged) { // The race would otherwise wait for the members that are silent.
-				response, err = request(ctx, member)
+				response, err = member.Txn(ctx, request)
 			}
-			results <- attempt[R]{response, index, err}
+			results <- attempt[*etcdserverpb.TxnResponse]{response, index, err}
 		}()
 	}
-	for range client.members {
+	for range c.members {
 		if result = <-results; result.err == nil {
 			break
 		}
@@ -113,13 +102,8 @@ func (c *Client) readNearestMember(ctx context.Context, request *etcdserverpb.Tx
 	if result.err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, result.err)
 	}
-	return result.response, c.checkLocalResponse(result.response)
-}
-
-// checkLocalResponse returns an error unless the response to a serializable read comes from the known cluster.
-func (c *Client) checkLocalResponse(response *etcdserverpb.TxnResponse) error {
-	if actual, expected := response.Header.GetClusterId(), c.history.getNewest().clusterID; actual != expected {
-		return fmt.Errorf("%w: a member answered for the cluster %x, expected %x", ErrUnavailable, actual, expected)
+	if actual, expected := result.response.Header.GetClusterId(), c.history.getNewest().clusterID; actual != expected {
+		return nil, fmt.Errorf("%w: a member answered for the cluster %x, expected %x", ErrUnavailable, actual, expected)
 	}
-	return c.history.checkRefusal()
+	return result.response, c.history.checkRefusal()
 }

@@ -52,15 +52,6 @@ func (e environment) RequestBroadcastConfirmation() { e.config.Broadcasts.Reques
 
 func (e environment) RequestStateConfirmation() { e.watchedStates.RequestConfirmation() }
 
-func (e environment) ReadQuorumTime(done func(time.Duration)) {
-	ctx := e.ctx
-	go func() {
-		quorumTime, _ := e.config.States.GetClient().ReadQuorumTime(ctx) // The zero time of a failure has no uptime.
-		uptime, _ := e.clock.convertToUptime(quorumTime)
-		e.post(func() { done(uptime) })
-	}()
-}
-
 // observer implements partlog.Observer.
 type observer struct {
 	*Service

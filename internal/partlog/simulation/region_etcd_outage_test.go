@@ -46,7 +46,7 @@ func TestPausedWriterIsReplacedWithinASecondWithRegions(t *testing.T) {
 		longest = max(longest, w.now-pausedAt)
 	})
 	t.Logf("the longest takeover ends %v after the pause", longest)
-	require.Less(t, longest, 700*time.Millisecond, "no round trip to etcd may precede the write")
+	require.Less(t, longest, time.Second)
 }
 
 func TestKnownIssueFirewallJustAfterEtcdFailsStopsAChannelWithRegions(t *testing.T) {

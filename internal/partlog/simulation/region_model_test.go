@@ -119,18 +119,6 @@ func (p *process) readNearestMember(c *channel) {
 	p.executeAfter(w.drawLatency(), func() { p.node.ObserveState(c.name, state, revision) })
 }
 
-// ReadQuorumTime asks the member of the process's region, which needs a heartbeat of one other.
-func (p *process) ReadQuorumTime(done func(time.Duration)) {
-	const heartbeatInterval = 25 * time.Millisecond
-	w, quorumTime := p.world, time.Duration(0)
-	for index := range regionCount {
-		if index != p.regionIndex && p.canReachEtcd() && w.now >= max(w.regions.lostUntil[index], w.regions.blockedUntil[p.regionIndex][index]) {
-			quorumTime = max(quorumTime, p.Uptime()-regionRoundTrips[p.regionIndex][index]/2-heartbeatInterval)
-		}
-	}
-	p.executeAfter(2*w.latency, func() { done(quorumTime) })
-}
-
 // removeEtcdMember starts an election if the region has the leader. A silence takes Raft's timeout and a pre-vote longer than an exit.
 func (w *world) removeEtcdMember(regionIndex int, duration time.Duration, isSilent bool) {
 	r := w.regions

@@ -148,7 +148,7 @@ func (m *Member) Run(ctx context.Context, onJoined func()) error {
 
 // startServer starts etcd behind the listener of servePeers.
 func (m *Member) startServer(config Config) (*embed.Etcd, error) {
-	config.RaftListen, config.Interceptors = "", append(slices.Clip(config.Interceptors), grpc.ChainUnaryInterceptor(m.failOnLeaderChange, m.reportQuorumAge, m.extendLeases), grpc.ChainStreamInterceptor(m.interceptRenewals))
+	config.RaftListen, config.Interceptors = "", append(slices.Clip(config.Interceptors), grpc.ChainUnaryInterceptor(m.failOnLeaderChange, m.extendLeases), grpc.ChainStreamInterceptor(m.interceptRenewals))
 	config.hasRegions = m.client.PrefersNearestMember
 	config.onServe = func(server *grpc.Server) {
 		m.witnesses.register(server)
