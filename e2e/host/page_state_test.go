@@ -92,7 +92,10 @@ func testEndAfterBack(t *testing.T, current *harness.RecordedChannel, page *brow
 	harness.WaitForScript(t, page, "history.state?.broadcastID")
 	require.NoError(t, page.Navigate(t.Context(), current.Cluster.PlaybackURL+"/livez"))
 	require.NoError(t, page.Evaluate(t.Context(), "void setTimeout(() => history.back())", nil))
-	harness.WaitForScript(t, page, `document.getElementById("end-left-button")?.checkVisibility()`)
+	harness.WaitUntil(t, "the button that ends the show", func() (isVisible bool) {
+		// The evaluation fails if the navigation interrupts it.
+		return page.Evaluate(t.Context(), `Boolean(document.getElementById("end-left-button")?.checkVisibility())`, &isVisible) == nil && isVisible
+	})
 	harness.WaitForText(t, page, "notice", "may still be waiting")
 	harness.CheckLayouts(t, page, "host-left")
 	assert.NotEqual(t, "ended", current.FetchState(t))
