@@ -148,3 +148,19 @@ func TestReplayReportsALostNetwork(t *testing.T) {
 	runScript(t, page, `globalThis.lastDate = playback.getStatus().captureDate, video.playbackRate = 1, isOffline = false, dispatchEvent(new Event("online"))`)
 	harness.WaitForScript(t, page, `playback.state === "replay" && playback.getStatus().captureDate > lastDate + 2000 && !playback.getStatus().isReconnecting`)
 }
+
+func TestReplayShowsADealOfTheHostsAbsence(t *testing.T) {
+	t.Parallel()
+	s := startShow(t)
+	s.addCounter(3, "", 72)
+	s.addDeal("shirt", 5, 6, 7)
+	s.addGaps(12)
+	s.addCounter(20, "", 72)
+	s.writeEnd()
+	page := harness.OpenPage(t, "about:blank")
+	require.NoError(t, page.AddStartScript(t.Context(), `globalThis.shownCues = new Set(), setInterval(() => {
+		if (globalThis.playback?.state === "replay") shownCues.add(playback.getPastCues().map((cue) => [cue.id, cue.attributes.price, cue.isSoldOut]).join());
+	}, 50)`))
+	require.NoError(t, page.Navigate(t.Context(), s.cluster.PlaybackURL+"/watch/shop?broadcast=latest&date="+s.formatDate(5)))
+	harness.WaitForScript(t, page, `shownCues.has("shirt,$2,true") && shownCues.has("")`)
+}

@@ -4,6 +4,7 @@ import type { ListedCue } from "../core/index.js";
 import type { Playback, PlaybackStatus } from "../playback.js";
 import { Recording, RefusalError, sleep, type Overview, type RecordedRung, type RecordedSegment, type RecordingSource } from "./recording.js";
 import { findStartIndex, hasMedia } from "./selection.js";
+import { SkippedCues } from "./skipped-cues.js";
 
 /** The interval at which the end of a recording that still grows is requested. */
 const pollIntervalMs = 500;
@@ -139,13 +140,17 @@ export abstract class Replay implements Playback {
   protected async *listSegments(date: number, signal: AbortSignal): AsyncGenerator<Step> {
     let window = await this.recording.fetchWindowAt(date, signal);
     let startIndex = findStartIndex(window.segments, date);
+    const skippedCues = new SkippedCues();
     while (startIndex < 0 && window.segments.length > 0 && !window.isLast) {
+      for (const segment of window.segments) skippedCues.addSegment(segment, window.cues);
       window = await this.recording.fetchWindowAfter(window, signal);
       startIndex = findStartIndex(window.segments, date);
     }
     for (; startIndex >= 0; startIndex = 0) {
-      for (const segment of window.segments.slice(startIndex)) {
-        if (hasMedia(segment)) this.#listings = [...this.#listings.slice(-rememberedSegmentCount), { segment, cues: window.cues }];
+      for (const [index, segment] of window.segments.entries()) {
+        const cues = skippedCues.addSegment(segment, window.cues);
+        if (index < startIndex) continue;
+        if (hasMedia(segment)) this.#listings = [...this.#listings.slice(-rememberedSegmentCount), { segment, cues }];
         yield { segment, rungs: window.formats[segment.formatIndex] };
       }
       if (window.isLast) break;
