@@ -7,3 +7,4 @@
 | After Back, the host page had no End button. | It dropped the broadcast's ID, so as not to go live unasked. | It keeps the ID for a button that only ends that broadcast. | `TestHostPageGuessesNoState/back` |
 | A replay without a network said only "Buffering". | A replay always reported a current playlist. | It reports none while its buffer is empty and all edges have failed. It therefore also restarts at the `online` event. | `TestReplayReportsALostNetwork` |
 | A demo channel did not play again after a suspension. | Its encoder took the refusal as final. | It retries every 2 s. | `TestUp` |
+| A deal that began and ended in the host's absence never showed in a replay. | It has no frame, and the player skips the gap. | It appears as a past deal for the 4 s after the gap. | `TestReplayShowsADealOfTheHostsAbsence` |
