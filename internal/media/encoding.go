@@ -51,6 +51,7 @@ func (h *Header) VisitFields(f *codec.Fields) {
 	f.Bool(32, &h.IsDescribed)
 	codec.Uint(f, 33, &h.ChannelID)
 	codec.Uint(f, 34, &h.UnrecordedRungs)
+	visitDelay(f, 35, &h.RepeatedDuration)
 	f.Unknown(&h.unknownFields)
 	if f.IsDecoding() {
 		if err := h.checkPartCount(); err != nil {

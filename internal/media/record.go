@@ -102,6 +102,9 @@ type Header struct {
 	Captions []Caption
 	// GapStartDate, in a gap, is the date at which the last part ended. A late host's next frames continue from there.
 	GapStartDate time.Time
+	// RepeatedDuration, in a part, is the share of Duration by which a backlog has caught up after gaps. That time has passed
+	// only once, so usage omits it.
+	RepeatedDuration time.Duration
 	// Events holds those of this and earlier records that etcd was not known to have, in order. The log sets it.
 	Events []Event
 	// IsHeldByCluster reports that the part was captured before the end of an outage, so that its SourceDelay is not the host's.

@@ -45,12 +45,12 @@ func NewAudienceMeter(listReports func() []*status.Report) func(channelName stri
 	}
 }
 
-// measureUsage charges a segment's duration for an audience. A recording takes each segment from one archiver, once, so
-// nothing is counted twice.
+// measureUsage charges a segment's duration for an audience, less the time that a stall's gaps were charged for. A recording takes each
+// segment from one archiver, once, so nothing is counted twice.
 func measureUsage(records []*media.Record, audience Audience) (usage archive.Usage) {
 	for _, record := range records {
 		duration := media.TicksToDuration(record.Duration)
-		if usage.Duration += duration; record.Kind == media.KindPart && len(record.Ladder) > 0 && record.Ladder[0].IsTranscoded {
+		if usage.Duration += max(duration-record.RepeatedDuration, 0); record.Kind == media.KindPart && len(record.Ladder) > 0 && record.Ladder[0].IsTranscoded {
 			usage.TranscodedTime += duration
 		}
 	}

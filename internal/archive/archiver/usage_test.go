@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,4 +29,20 @@ func TestUsageSumsTheReportsAndCountsOnlyTranscodedParts(t *testing.T) {
 	require.Equal(t, archive.Usage{
 		Duration: 2 * time.Second, TranscodedTime: 3 * media.PartTarget, ViewerSeconds: 8, PeakViewerCount: 4, ReportedViewerSeconds: 8, OnTimeViewerSeconds: 6,
 	}, measureUsage(log.Records, getAudience("shop")))
+}
+
+func TestUsageOmitsTheRepeatedDurationExceptFromTranscoding(t *testing.T) {
+	log := mediatest.NewLog(1, 100)
+	log.AppendParts(5)
+	var records []*media.Record
+	for _, record := range log.Records {
+		record.Ladder, record.RepeatedDuration = slices.Clone(record.Ladder), 150*time.Millisecond
+		record.Ladder[0].IsTranscoded = true
+		decoded, err := media.UnmarshalRecord(append(record.MarshalHeader(), record.Payload...))
+		require.NoError(t, err)
+		records = append(records, decoded)
+	}
+	require.Equal(t, archive.Usage{
+		Duration: 250 * time.Millisecond, TranscodedTime: time.Second, ViewerSeconds: 1, PeakViewerCount: 4, ReportedViewerSeconds: 1, OnTimeViewerSeconds: 0.5,
+	}, measureUsage(records, Audience{ViewerCount: 4, TimedViewerCount: 4, OnTimeViewerCount: 2}))
 }

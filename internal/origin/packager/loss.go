@@ -67,6 +67,7 @@ func (p *Packager) emitGap(now, dueTime time.Time) {
 	header.Kind, header.Duration, header.EndsSegment = media.KindGap, media.DurationToTicks(gapDuration), true
 	p.dateGap(&header, dueTime)
 	p.setGapDelay(&header, dueTime)
+	p.recordStallStart()
 	s.cutTime += header.Duration
 	p.gapCount++
 	p.emitRecord(&media.Record{Header: header}, Progress{}, now)

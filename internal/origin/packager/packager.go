@@ -95,6 +95,7 @@ type Packager struct {
 	recordedClock    recordedClock
 	// gapCount counts the gaps since the last part.
 	gapCount int
+	backlog  backlogMeter
 	// lossDeadline is the time at which the next gap is due. It is meaningful once the broadcast has started.
 	lossDeadline time.Time
 	// requestDelayEndTime is the argument of the last RecordRequestDelay, or zero.

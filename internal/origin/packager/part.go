@@ -51,6 +51,7 @@ func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
 	header := p.startPart(startsSegment, &frames[0])
 	header.Duration, header.EndsSegment = cut.listedDuration, cut.endsSegment
 	header.SourceDelay, header.IsSourceDelayMeasured = s.sourceDelay.Duration.Round(time.Millisecond), s.sourceDelay.IsMeasured
+	header.RepeatedDuration = p.measureRepeatedDuration(&header, now)
 	p.limits.chargePart(header.Duration)
 	header.Captions = p.takeCaptions(&header, now)
 	record := p.buildPayload(header, header.MediaTime-current.listedExcess-s.cutTime, cut)

@@ -38,6 +38,7 @@ type resumeState struct {
 	delayCorrection                                      DelayCorrection
 	standbyLag                                           standbyLag
 	waitingMarks                                         []mark
+	backlog                                              backlogMeter
 }
 
 type rungState struct {
@@ -77,6 +78,8 @@ func (s *resumeState) visitFields(f *codec.Fields) {
 	f.Duration(28, &s.delayCorrection.CatchUp, time.Millisecond)
 	f.Duration(29, &s.standbyLag.catchUp, time.Millisecond)
 	codec.List(f, 30, &s.waitingMarks, (*mark).visitFields)
+	f.Duration(31, &s.backlog.overlap, time.Millisecond)
+	f.Duration(32, &s.backlog.baseDelay, time.Millisecond)
 }
 
 func (r *rendition) visitFields(f *codec.Fields) {
@@ -110,7 +113,7 @@ func (p *Packager) encodeState(recordDate time.Time) []byte {
 		nextMarkEntry: max(s.nextMarkEntry, s.nextEntry), nextAudioEntry: s.audio.nextEntryNumber(s.nextEntry),
 		gapCount: p.gapCount, recentCues: p.recentCues, clock: s.clock, source: p.source, shift: s.shift,
 		recordedClock: p.describeClock(), restatementMask: p.restatements.buildMask(recordDate),
-		delayCorrection: s.delayCorrection, standbyLag: p.standbyLag, waitingMarks: p.waitingMarks,
+		delayCorrection: s.delayCorrection, standbyLag: p.standbyLag, waitingMarks: p.waitingMarks, backlog: p.backlog,
 	}
 	state.segment.startTime -= s.cutTime
 	for index := range s.rungs {
@@ -170,7 +173,7 @@ func (p *Packager) decodeState(encoded []byte) error {
 	}
 	p.session, p.segment, p.gapCount, p.recentCues = s, state.segment, state.gapCount, state.recentCues
 	p.segment.startTime += s.cutTime
-	p.source, p.recordedClock = state.source, state.recordedClock
+	p.source, p.recordedClock, p.backlog = state.source, state.recordedClock, state.backlog
 	s.delayCorrection, p.standbyLag, p.waitingMarks = state.delayCorrection, state.standbyLag, state.waitingMarks
 	p.restatements.addMask(state.restatementMask, p.last.CaptureDate)
 	return s.buildInitSections(s.format.Video)

@@ -1,0 +1,157 @@
+package packager_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
+	"vaselka/internal/origin/packager"
+)
+
+// uplinkSimulator has one rung, no audio and an uplink of limited speed.
+type uplinkSimulator struct {
+	*simulator
+	// Unless isAgeKnown, entries wait in the network, so their age includes only the time before connectionTime.
+	isAgeKnown     bool
+	connectionTime time.Time
+}
+
+// newUplinkSimulator returns a simulator that has run for 5 s.
+func newUplinkSimulator(t *testing.T, clockOffset time.Duration, isAgeKnown bool) *uplinkSimulator {
+	settings := getDefaultSettings()
+	settings.rungCount, settings.hasAudio, settings.clockOffset = 1, false, clockOffset
+	s := newSimulator(t, settings)
+	s.runFor(5 * time.Second)
+	s.isStalled = true
+	return &uplinkSimulator{simulator: s, isAgeKnown: isAgeKnown, connectionTime: epoch}
+}
+
+// runAtSpeed captures for duration, while the uplink carries speed times the stream's bitrate.
+func (s *uplinkSimulator) runAtSpeed(duration time.Duration, speed int) {
+	for endTime := s.now.Add(duration); s.now.Before(endTime); {
+		s.step()
+		s.deliverCount(speed)
+	}
+}
+
+func (s *uplinkSimulator) deliverCount(count int) {
+	for range min(count, len(s.unacknowledged)-s.sentCount) {
+		next := s.unacknowledged[s.sentCount]
+		age := max(s.connectionTime.Sub(next.writeTime), 0)
+		if s.sentCount++; s.isAgeKnown {
+			age = s.now.Sub(next.writeTime)
+		}
+		require.NoError(s.t, s.packager.AddFrame(next.number, &next.frame, age, s.now))
+		s.collectOutputs()
+	}
+}
+
+// replaceWriter gives a new packager only the entries that its predecessor had.
+func (s *uplinkSimulator) replaceWriter() {
+	sentCount := s.sentCount
+	s.takeOver()
+	s.connectionTime = s.now
+	s.deliverCount(sentCount)
+}
+
+// sumDurations returns the sums of the records' Duration and RepeatedDuration.
+func (s *simulator) sumDurations() (total, repeated time.Duration) {
+	for _, output := range s.outputs {
+		total, repeated = total+media.TicksToDuration(output.Record.Duration), repeated+output.Record.RepeatedDuration
+	}
+	return total, repeated
+}
+
+func TestUnrepeatedDurationOfAStallIsTheElapsedTime(t *testing.T) {
+	type phase struct{ seconds, speed int }
+	for name, phases := range map[string][]phase{
+		"backlog catches up":          {{15, 0}, {4, 3}, {10, 3}},
+		"backlog arrives in a burst":  {{15, 0}, {1, 20}, {5, 20}},
+		"host stays late":             {{15, 0}, {17, 1}, {15, 0}, {17, 1}},
+		"host catches up in part":     {{15, 0}, {3, 3}, {20, 1}},
+		"host catches up much later":  {{15, 0}, {40, 1}, {20, 2}},
+		"second stall in the backlog": {{15, 0}, {3, 3}, {10, 0}, {20, 3}},
+	} {
+		for _, isAgeKnown := range []bool{false, true} {
+			for _, hasTakeovers := range []bool{false, true} {
+				for _, clockOffset := range []time.Duration{0, -time.Hour, time.Hour} {
+					t.Run(fmt.Sprintf("%s,age=%t,takeovers=%t,offset=%v", name, isAgeKnown, hasTakeovers, clockOffset), func(t *testing.T) {
+						s := newUplinkSimulator(t, clockOffset, isAgeKnown)
+						for _, phase := range phases {
+							s.runAtSpeed(time.Duration(phase.seconds)*time.Second, phase.speed)
+							if hasTakeovers {
+								s.replaceWriter()
+							}
+						}
+						total, repeated := s.sumDurations()
+						maxShortfall := 500 * time.Millisecond
+						if name == "host stays late" { // Up to 1.5 s of each stall have no gap.
+							maxShortfall = 2 * packager.LossTimeout
+						}
+						require.LessOrEqual(t, total-repeated, s.now.Sub(epoch))
+						require.GreaterOrEqual(t, total-repeated, s.now.Sub(epoch)-maxShortfall)
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestNothingIsRepeatedWithoutGapsWhoseFramesFollow(t *testing.T) {
+	for name, run := range map[string]func(*uplinkSimulator){
+		"stalls without a gap": func(s *uplinkSimulator) {
+			for range 5 {
+				s.runAtSpeed(900*time.Millisecond, 0)
+				s.runAtSpeed(2*time.Second, 3)
+			}
+		},
+		"absence": func(s *uplinkSimulator) {
+			s.advanceTo(s.now.Add(15 * time.Second))
+			s.startSession(s.hostSettings)
+		},
+		"late host reconnects": func(s *uplinkSimulator) {
+			s.runAtSpeed(15*time.Second, 0)
+			s.runAtSpeed(10*time.Second, 1)
+			s.startSession(s.hostSettings)
+		},
+		"clock steps back in an absence": func(s *uplinkSimulator) {
+			s.advanceTo(s.now.Add(15 * time.Second))
+			s.clockOffset = -time.Hour
+			s.startSession(s.hostSettings)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newUplinkSimulator(t, 0, false)
+			run(s)
+			s.runAtSpeed(20*time.Second, 3)
+			_, repeated := s.sumDurations()
+			require.Zero(t, repeated)
+		})
+	}
+}
+
+// startTimeline replaces the packager with one of a new timeline, which continues the same encoder.
+func (s *uplinkSimulator) startTimeline() {
+	lost := s.lastRecord().Header
+	var err error
+	s.packager, err = packager.New(packager.Config{
+		FirstSequence: 2 * firstSequence, InheritedLadder: lost.Ladder, InheritedSource: s.packager.GetSource(), FindLostRecord: func() *media.Header { return &lost },
+	}, s.now)
+	require.NoError(s.t, err)
+	require.NoError(s.t, s.packager.StartSession(uint64(s.sessionID), s.buildFormat(), s.now))
+}
+
+func TestKnownIssueNewTimelineWithinABacklogBillsItsRestTwice(t *testing.T) {
+	s := newUplinkSimulator(t, 0, true)
+	s.runAtSpeed(15*time.Second, 0)
+	s.runAtSpeed(2*time.Second, 3)
+	s.startTimeline()
+	s.runAtSpeed(10*time.Second, 3)
+	total, repeated := s.sumDurations()
+	excess := total - repeated - s.now.Sub(epoch)
+	require.Greater(t, excess, 5*time.Second, "if a new timeline inherits the backlogMeter, make this test assert that")
+	t.Skipf("expected failure of STATE-603: %v are billed twice", excess.Round(time.Second))
+}
