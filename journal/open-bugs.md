@@ -52,7 +52,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | STATE-602 | After the show | [A broadcast's ID in each bid](bugs/state-602-repetition-after-a-cue-has-left.md#after-the-show), and request IDs that outlast the show. | Argument |
 | STATE-602 | Pending revocation | [A repetition that continues the confirmation](bugs/state-602-restriction-stays-pending-between-regions.md), with proof that nobody has lifted the restriction. | Argument |
 | STATE-603 | Labels; CDN viewers | [Keeping the labels of more shows](bugs/state-603-wrong-bills.md), and [the CDN's logs](bugs/security-606-forged-usage-reports.md). | Argument |
-| STATE-603 | Stall | [The writer's elapsed time in each record](bugs/state-603-stall-is-billed-twice.md). A rule on dates billed viewers of a late host too little. | Attempt |
+| STATE-603 | Stall | [A new timeline that takes the backlog's overlap from the lost record](bugs/state-603-stall-is-billed-twice.md). | Argument |
 | STATE-603 | Replay usage | [A disk on each edge, or its writes to the store](bugs/state-603-drained-edge-loses-replay-usage.md). | Argument |
 | STATE-603 | Webhook | [A write at each planned end](bugs/state-603-late-webhook-has-later-labels.md), or trust in two clocks. | Argument |
 | HANG-610 | Lowest rung | Shedding whole channels at a far link. [The entry](bugs/hang-610-pass-through-show-blocks-a-far-link.md) has no design for it. | None |
@@ -60,7 +60,6 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | HANG-610 | Fence | [The arbiters' upgrade](bugs/hang-610-far-viewers-stop-the-home-region.md#what-remains). | Argument |
 | MEDIA-601 | Ranges at a router | [Refusing them all](bugs/media-601-resumed-and-slow-downloads.md), which stops players that read in bounded ranges. No answer is right for both kinds of client. | Argument |
 | MEDIA-601 | A stall's gaps | [Ranges that are more than one run of numbers](bugs/media-601-clip-in-a-stall-starts-gray.md), in clips and playlists. | Argument |
-| MEDIA-601 | Earlier footage | [Starting after the last earlier media](bugs/media-601-range-begins-with-earlier-footage.md), which looks small. | Argument |
 | MEDIA-602 | Unrelated encoders | [Decoding both streams](bugs/media-602-switch-repeats-frames.md) to align them. Hashes of pictures misaligned slates. | Attempt |
 | MEDIA-602 | Forgotten backup | [No fix](bugs/state-607-reconnection-after-an-end.md) but the operator's `rotate-key`. | Argument |
 | MEDIA-602 | Late primary | [An encoder's clock, or a switch back](bugs/media-602-late-primary-stays-on-the-air.md). A switch by the queue replaced healthy primaries. | Attempt |

@@ -106,7 +106,7 @@ func TestRangeWhoseFramesAreLostHasNoOtherFootage(t *testing.T) {
 	require.Contains(t, f.fetchRange("clip.mp4"+query, "").body, "only a gap")
 }
 
-func TestKnownIssueRangeFromLostFramesBeginsWithEarlierFootage(t *testing.T) {
+func TestRangeFromLostFramesHasNoEarlierFootage(t *testing.T) {
 	log := newStalledLog(t, 2)
 	for range 12 {
 		log.appendGap()
@@ -114,8 +114,7 @@ func TestKnownIssueRangeFromLostFramesBeginsWithEarlierFootage(t *testing.T) {
 	log.next.CaptureDate = testStartDate.Add(19 * time.Second)
 	log.appendSegments(2, true)
 	log.appendEnd()
-	playlist := startFixture(t, "", log).fetchBody("72p.m3u8" + formatRangeQuery(16.5, 20.5))
-	require.Contains(t, playlist, "72p/32.m4s", "the range has its own frames")
-	require.Contains(t, playlist, "72p/18.m4s", "if the range has no frame from before its start, make this test assert that")
-	t.Skip("expected failure of MEDIA-601: a range from 16.5 s begins with the frames of 5 to 7 s")
+	f, query := startFixture(t, "", log), formatRangeQuery(16.5, 20.5)
+	require.Equal(t, []string{"72p/32.m4s", "72p/33.m4s"}, listMediaNames(f.fetchBody("72p.m3u8" + query))[1:])
+	require.Equal(t, formatOffsetDate(16), f.fetchRange("clip.mp4"+query, "").header.Get("Vaselka-Start-Date"))
 }

@@ -99,18 +99,25 @@ func excludeOtherFootage(ctx context.Context, recording *archive.Recording, firs
 }
 
 // findRangeStart returns the keyframe segment at which the range from startDate starts. It skips the gaps of a host's stall if the
-// backlog that follows them has their dates too.
+// backlog that follows them has their dates too, or ends before startDate.
 func findRangeStart(ctx context.Context, recording *archive.Recording, firstNumber, endNumber uint64, startDate time.Time) (uint64, error) {
 	// minRepeatedTime exceeds the overlap of a gap with a host that was absent, not late.
 	const minRepeatedTime = time.Second
 	var gapEndDate time.Time
+	followsOtherFootage := false
 	for segment, err := range recording.Segments(ctx, firstNumber, endNumber) {
 		if err != nil {
 			return 0, err
 		} else if segment.IsMissing || startDate.IsZero() {
 			break
 		}
-		if endDate := segment.GetEndDate(); !hasMedia(segment) {
+		endDate := segment.GetEndDate()
+		if !endDate.After(startDate) {
+			followsOtherFootage = followsOtherFootage || hasMedia(segment)
+		} else if followsOtherFootage {
+			firstNumber, followsOtherFootage = segment.Number, false
+		}
+		if !hasMedia(segment) {
 			gapEndDate = slices.MaxFunc([]time.Time{gapEndDate, endDate}, time.Time.Compare)
 		} else if endDate.After(startDate) {
 			if !segment.Date.After(startDate) || gapEndDate.Sub(segment.Date) > minRepeatedTime {
