@@ -187,6 +187,7 @@ type Message struct {
 	// GrantRequestedAt is the time on the writer's clock at which it requested that grant, or 0.
 	GrantRequestedAt time.Duration
 	// TimeToSilence, in a TypeFenceReply with StatusRefused, is at most the time until Members would be silent without a further request.
+	// It ignores extensions, so it is negative while only those cause the refusal.
 	TimeToSilence time.Duration
 	// IsRegionUnfit reports, in TypeRegionLeaseGrant and TypeHandover, that the sender's region cannot carry a show. In
 	// TypeWitnessQuery, it reports that the receiver's region has asked for the takeover.

@@ -21,9 +21,9 @@ type regionGrants struct {
 }
 
 type regionGrant struct {
-	// requestedAt is on the clock of the process bootID. grantedAt is postdated by the grant's extension.
-	bootID                 uint64
-	requestedAt, grantedAt time.Duration
+	// requestedAt is on the clock of the process bootID. grantedAt is receivedAt, postdated by the grant's extension.
+	bootID                             uint64
+	requestedAt, receivedAt, grantedAt time.Duration
 }
 
 type epochRevocation struct {
@@ -39,7 +39,7 @@ func (n *Node) handleRegionLeaseRequest(request *Message) {
 			extension = min(max(request.GrantExtension, 0), maxGrantExtension)
 		}
 		grantedAt := max(grants[request.Sender.Name].grantedAt, n.readClock()+calculateFenceDelay(extension))
-		grants[request.Sender.Name] = regionGrant{request.Sender.BootID, request.Probe.SentAt, grantedAt}
+		grants[request.Sender.Name] = regionGrant{request.Sender.BootID, request.Probe.SentAt, n.readClock(), grantedAt}
 	}
 	n.reply(request, &Message{
 		Type: TypeRegionLeaseGrant, Status: request.Status, Probe: request.Probe, TargetBootID: request.Sender.BootID, GrantExtension: extension,
@@ -58,11 +58,12 @@ func (n *Node) hasPostdatedGrant() bool {
 }
 
 func (n *Node) handleFenceRequest(request *Message) {
-	g, writer, heardAt := &n.regionGrants, request.Members[0], clockOffset
+	g, writer, receivedAt, grantedAt := &n.regionGrants, request.Members[0], clockOffset, clockOffset
 	for _, member := range request.Members {
-		heardAt = max(heardAt, g.lastGrants[member.Name].grantedAt)
+		grant := g.lastGrants[member.Name]
+		receivedAt, grantedAt = max(receivedAt, grant.receivedAt), max(grantedAt, grant.grantedAt)
 	}
-	revocation, isSilent := g.revocations[writer], n.measureSilence(heardAt) >= regionSilenceTimeout
+	revocation, isSilent := g.revocations[writer], n.measureSilence(grantedAt) >= regionSilenceTimeout
 	if request.TargetBootID != n.self.BootID { // The arbiter ended before this process started, perhaps just after an extended grant.
 		revocation = epochRevocation{epoch: request.Index, grantedAt: clockOffset + calculateFenceDelay(maxGrantExtension)}
 	} else if isSilent && request.Index > revocation.epoch {
@@ -78,7 +79,7 @@ func (n *Node) handleFenceRequest(request *Message) {
 		GrantAge: n.readClock() - revocation.grantedAt, GrantRequestedAt: revocation.requestedAt,
 	}
 	if !isSilent {
-		response.Status, response.TimeToSilence = StatusRefused, max(regionSilenceTimeout-max(n.readClock()-heardAt, 0), 0)
+		response.Status, response.TimeToSilence = StatusRefused, receivedAt+regionSilenceTimeout-n.readClock()
 	}
 	n.addMemberClock(request, response)
 	n.reply(request, response)
@@ -113,6 +114,8 @@ func (t *takeover) handleFenceReply(message *Message) {
 	result := t.fenceReports[arbiter]
 	if result.silentAt, result.heardAt = 0, now+message.TimeToSilence-regionSilenceTimeout; message.Status == StatusOK {
 		result.silentAt, result.heardAt = now, 0
+	} else if message.TimeToSilence < 0 {
+		result.heardAt = 0
 	}
 	if message.Index > result.revokedEpoch {
 		result.revokedEpoch, result.grantedAt, result.requestedAt = message.Index, now-message.GrantAge, message.GrantRequestedAt

@@ -190,17 +190,44 @@ func TestEncoderThatIsBetweenAttemptsGetsTheDetourOfAnUnfitRegion(t *testing.T) 
 	})
 }
 
+// requireNoDetour has an encoder ask h for c throughout duration.
+func (w *world) requireNoDetour(h *host, c *channel, duration time.Duration) {
+	for end := w.now + duration; w.now < end; w.runUntil(w.now + partlog.TickInterval) {
+		h.process.node.Acquire(partlog.AcquireRequest{Channel: c.name, ChannelID: c.id}, func(_ *partlog.Writer, err error) {
+			remote, isRemote := errors.AsType[*partlog.RemoteWriterError](err)
+			w.require(!isRemote || !remote.IsDetour, "the encoder got %v", err)
+		})
+	}
+}
+
 func TestEncoderOfALostRegionGetsNoDetour(t *testing.T) {
 	forEachRegionalWorld(t, 12, func(w *world) {
 		lostIndex := w.random.IntN(regionCount)
 		c, h := w.channels[lostIndex], choose(w, w.listRegionHosts((lostIndex+1+w.random.IntN(2))%regionCount))
 		w.failRegion(regionFaults[1], lostIndex, time.Minute)
-		for end := w.now + 1500*time.Millisecond; w.now < end; w.runUntil(w.now + partlog.TickInterval) {
-			h.process.node.Acquire(partlog.AcquireRequest{Channel: c.name, ChannelID: c.id}, func(_ *partlog.Writer, err error) {
-				remote, isRemote := errors.AsType[*partlog.RemoteWriterError](err)
-				w.require(!isRemote || !remote.IsDetour, "the encoder got %v", err)
-			})
-		}
+		w.requireNoDetour(h, c, 1500*time.Millisecond)
+	})
+}
+
+// The arbiters refuse the fence until the extension has ended, although they hear no member.
+func TestEncoderOfALostRegionWithExtendedGrantsGetsNoDetour(t *testing.T) {
+	forEachRegionalWorld(t, 12, func(w *world) {
+		w.fillEgressQueue(w.drawDuration(400*time.Millisecond, time.Second))
+		w.runUntil(w.now + 5*time.Second)
+		w.failRegion(regionFaults[1], 0, time.Minute)
+		w.requireNoDetour(choose(w, w.listRegionHosts(1+w.random.IntN(2))), w.channels[0], 5*time.Second)
+	})
+}
+
+func TestEncoderBeyondAFailedLinkGetsADetourDespiteExtendedGrants(t *testing.T) {
+	forEachRegionalWorld(t, 6, func(w *world) {
+		c := w.channels[0]
+		w.fillEgressQueue(500 * time.Millisecond)
+		w.runUntil(w.now + 5*time.Second)
+		w.blockRegionLink(0, 1, time.Minute)
+		w.blockRegionLink(1, 0, time.Minute)
+		target := w.requireDetour(choose(w, w.listRegionHosts(1)), partlog.AcquireRequest{Channel: c.name, ChannelID: c.id})
+		w.require(target.regionIndex == 2, "the encoder was sent to %s", target.identity.Region)
 	})
 }
 
