@@ -67,15 +67,15 @@ func (c *channel) reportReferral() {
 
 func (w *Writer) handleReferral() {
 	// A writer without a record or a quorum passes no barrier, and one without CPU time passes them late, however well it is connected.
-	// A queue in the region's egress would delay a successor's results too.
-	if w.updateCoverage(); w.lastCommitted == nil || w.probeStatus() != StatusOK || w.lacksCPU() || w.node.isEgressCongested() {
+	if w.updateCoverage(); w.lastCommitted == nil || w.probeStatus() != StatusOK || w.lacksCPU() {
 		return
 	}
 	now := w.node.readClock()
 	if previous := w.referrals; now-previous.lastAt > barrierTimeout && previous.lastAt-previous.firstAt >= failureTimeout {
 		w.referralsIgnoredUntil = previous.lastAt + HoldDownPeriod
 	}
-	if w.referrals.record(now); w.referrals.hasLasted(barrierTimeout, now) && w.node.areMostChannelsReferred() {
+	// A queue in the region's egress would delay a successor's results too, so only a writer that gets no barrier is replaced then.
+	if w.referrals.record(now); w.referrals.hasLasted(barrierTimeout, now) && !w.node.isEgressCongested() && w.node.areMostChannelsReferred() {
 		w.node.unreachableAt = now
 	}
 }

@@ -29,6 +29,10 @@ type host struct {
 	isUnregistered bool
 	syncDelay      time.Duration
 	areReadsHung   bool
+	// isCutOffFromChildren keeps the workload's barriers from the process.
+	isCutOffFromChildren bool
+	// egressDelay is added to the messages that the process sends to other regions.
+	egressDelay time.Duration
 	// capacity is that of the next process, or 0 for a random one.
 	capacity int
 	// coreCount is that of the next process.

@@ -53,6 +53,38 @@ func TestReferralsBehindAFullEgressQueueMoveNoChannel(t *testing.T) {
 	})
 }
 
+// isReplacedAfterReferrals has a child keep asking a store for the writer, and reports whether the writer changes within timeout.
+func (c *channel) isReplacedAfterReferrals(timeout time.Duration) bool {
+	w, members := c.world, c.listMembers()
+	for end := w.now + timeout; w.now < end && c.state.WriterName() == members[0].identity.Name; w.runUntil(w.now + 100*time.Millisecond) {
+		members[1].process.node.Confirm(c.name, c.startBarrierCheck())
+	}
+	return c.state.WriterName() != members[0].identity.Name
+}
+
+func TestWriterThatNoChildReachesIsReplacedDespiteExtendedGrants(t *testing.T) {
+	forEachRegionalWorld(t, 6, func(w *world) {
+		c := w.channels[0]
+		w.fillEgressQueue(500 * time.Millisecond)
+		w.runUntil(w.now + 5*time.Second)
+		c.listMembers()[0].isCutOffFromChildren = true
+		w.require(c.isReplacedAfterReferrals(3*time.Second), "the writer kept its channel")
+	})
+}
+
+// The writer takes the delay for a queue that a successor would share.
+func TestKnownIssueWriterThatIsSlowToOtherRegionsKeepsItsChannel(t *testing.T) {
+	forEachRegionalWorld(t, 1, func(w *world) {
+		c := w.channels[0]
+		c.listMembers()[0].egressDelay = 600 * time.Millisecond
+		w.runUntil(w.now + time.Second)
+		w.require(!c.isReplacedAfterReferrals(10*time.Second), "if the writer is replaced, make this test assert that")
+	})
+	if !t.Failed() {
+		t.Skip("expected failure of HANG-610: a writer with extended grants ignores referrals while barriers arrive")
+	}
+}
+
 // The lease lapses until the first extended grant arrives.
 func TestSuddenEgressDelayCausesNoTakeover(t *testing.T) {
 	forEachRegionalWorld(t, 6, func(w *world) {

@@ -60,7 +60,7 @@ func (w *world) findRegionDelay(from, to *host, lane partlog.Lane) time.Duration
 	roundTrip, lastArrival := regionRoundTrips[from.regionIndex][to.regionIndex], w.network.links[from.index][to.index].lastArrivals[lane]
 	var queueDelay time.Duration
 	if roundTrip > 0 {
-		queueDelay = w.regions.egressDelays[from.regionIndex]
+		queueDelay = w.regions.egressDelays[from.regionIndex] + from.egressDelay
 	}
 	if lastArrival == 0 || w.now-lastArrival > idleConnectionTimeout {
 		return roundTrip*5/2 + 3*queueDelay

@@ -49,7 +49,7 @@ func (c *channel) startWorkload() {
 
 func (c *channel) startBarriers() {
 	for _, h := range c.world.hosts {
-		if p := h.process; p != nil && !p.isPaused && c.drawBarrier(p) {
+		if p := h.process; p != nil && !p.isPaused && !h.isCutOffFromChildren && c.drawBarrier(p) {
 			p.node.Confirm(c.name, c.startBarrierCheck())
 		}
 	}
