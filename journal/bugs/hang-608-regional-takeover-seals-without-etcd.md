@@ -21,7 +21,7 @@ A second invalid run had 1.19 s. By reading, the read waits behind no other: a r
 
 By reading, a writer that falls silent together with etcd's leader is replaced one read later, because the read and the write both follow the election. That case already missed its target of 1.5 s.
 
-The members' heartbeats have [since replaced that read](promise-605-read-before-a-seal.md).
+The members' heartbeats replaced that read for a time, which was [undone](promise-605-read-before-a-seal.md#why-both-were-undone).
 
 **Remains.** A writer that refuses connections is still sealed on an answer of up to 2 s ago, because a firewall looks like an exit, and nothing precedes a kill that the read could overlap. We tried the read there for the case in which
 not every member has seen the refusal: a killed writer's takeover then took 620 ms, against a limit of 400. `TestKnownIssueFirewallJustAfterEtcdFailsStopsAChannelWithRegions` shows it.

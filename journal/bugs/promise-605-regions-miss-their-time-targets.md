@@ -34,7 +34,7 @@ The second cause was inferred from those times, and then shown with a model of s
   far member learns of it after 125, and the write takes 500. The new generation thus opens after 1.39 s, as measured, and up to 200 ms of the part follow.
   In the 2.0 s case the second member campaigned too, probably because Raft's own timeout had made the first a pre-candidate.
   A silence timeout of 150 ms instead of 300 started the campaign after 370 to 390 ms, and still had 1.61 and 1.66 s, in an invalid run. It was not kept, because lossy links would start more elections.
-  Meeting the target needs a takeover without etcd's leader, such as a register on the region's origins. Two later changes [brought it close](promise-605-read-before-a-seal.md).
+  Meeting the target needs a takeover without etcd's leader, such as a register on the region's origins. Two later changes brought it close, and were [undone](promise-605-read-before-a-seal.md#why-both-were-undone).
 - **Twice in 55 partitions,** parts were 4.9 and 5.2 s apart. The member of etcd that had returned 4 s earlier received nothing on its new stream from the leader until Raft's read timeout of 5 s, so the next partition
   left no quorum. That has [since been fixed](promise-605-raft-stream-waits-for-a-dead-one.md).
 - **Twice more,** they were 3.8 and 3.9 s apart. The new generation had opened in time, and the encoder reached it through another origin 1.1 to 1.3 s later. That is not traced.
