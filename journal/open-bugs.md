@@ -57,6 +57,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | STATE-603 | Webhook | [A write at each planned end](bugs/state-603-late-webhook-has-later-labels.md), or trust in two clocks. | Argument |
 | HANG-610 | Lowest rung | Shedding whole channels at a far link. [The entry](bugs/hang-610-pass-through-show-blocks-a-far-link.md) has no design for it. | None |
 | HANG-610 | Full queue | [Limits on headers, barriers, probes and standby links](bugs/hang-610-far-viewers-stop-the-home-region.md#what-remains) too. A window per link and a limit on the lowest lane both failed. | Attempt |
+| HANG-610 | Slow writer | [A message that says whether a store's arbiters answer late too](bugs/hang-610-late-arbiters-keep-an-unreachable-writer.md). | Argument |
 | HANG-610 | Fence | [The arbiters' upgrade](bugs/hang-610-far-viewers-stop-the-home-region.md#what-remains). | Argument |
 | MEDIA-601 | Ranges at a router | [Refusing them all](bugs/media-601-resumed-and-slow-downloads.md), which stops players that read in bounded ranges. No answer is right for both kinds of client. | Argument |
 | MEDIA-601 | A stall's gaps | [Ranges that are more than one run of numbers](bugs/media-601-clip-in-a-stall-starts-gray.md), in clips and playlists. | Argument |
