@@ -53,7 +53,10 @@ func collectCues(records []*media.Record) []media.Cue {
 	}
 	earliestDate := slices.MinFunc(records, func(a, b *media.Record) int { return a.CaptureDate.Compare(b.CaptureDate) }).CaptureDate
 	for _, cue := range newestCues {
-		if isOver := cue.EffectiveEndDate().Before(earliestDate) && cue.Tracking.EndRecordDate.Before(earliestDate); cue.Revision > 0 && !isOver && !cue.Tracking.IsUnlisted {
+		// A superseded revision is never listed without its successors, although a delayed update gives it a later EndRecordDate.
+		isOver := cue.EffectiveEndDate().Before(earliestDate) && cue.Tracking.EndRecordDate.Before(earliestDate) &&
+			!slices.ContainsFunc(cues, func(listed media.Cue) bool { return listed.ID == cue.ID && listed.IsSuperseded() })
+		if cue.Revision > 0 && !isOver && !cue.Tracking.IsUnlisted {
 			cues = append(cues, cue)
 		}
 	}

@@ -20,3 +20,15 @@ func TestPlaylistListsTheCuesOfLateFramesAndEndsDuringGaps(t *testing.T) {
 	require.Equal(t, []media.Cue{soldOut}, collectCues([]*media.Record{gap}))
 	require.Equal(t, cues, collectCues([]*media.Record{gap, latePart}))
 }
+
+func TestPlaylistListsTheNewestRevisionAsLongAsOneThatItSupersedes(t *testing.T) {
+	startDate := time.Date(2027, time.January, 7, 12, 0, 0, 0, time.UTC)
+	superseded := media.Cue{ID: "lot", Revision: 1, StartDate: startDate, Duration: 3 * time.Second, EndDate: startDate.Add(time.Second), EndReason: media.CueUpdated}
+	superseded.Tracking.EndRecordDate = startDate.Add(20 * time.Second)
+	newest := media.Cue{ID: "lot", Revision: 2, StartDate: superseded.EndDate, Duration: 2 * time.Second}
+	other := media.Cue{ID: "other", Revision: 2, StartDate: startDate, Duration: time.Second}
+	for offset, expected := range map[time.Duration][]media.Cue{10 * time.Second: {superseded, newest}, 21 * time.Second: nil} {
+		record := &media.Record{Header: media.Header{CaptureDate: startDate.Add(offset), Cues: []media.Cue{superseded, other, newest}}}
+		require.Equal(t, expected, collectCues([]*media.Record{record}), offset)
+	}
+}

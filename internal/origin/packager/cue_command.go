@@ -302,11 +302,16 @@ func (l cueList) postponeExpiry(previousDate, date time.Time) cueList {
 // dropExpired returns the list without the revisions that no playlist lists from recordDate on, if the host's frames
 // continue at nextFrameDate.
 func (l cueList) dropExpired(recordDate, nextFrameDate time.Time) cueList {
+	isEndedRetained := func(cue media.Cue) bool {
+		return cue.EndReason != "" && !cue.Tracking.IsUnlisted && recordDate.Sub(cmp.Or(cue.Tracking.EndRecordDate, cue.EndDate)) <= media.Retention
+	}
 	isExpired := func(cue media.Cue) bool {
 		if cue.EndReason != "" {
-			return cue.Tracking.IsUnlisted || recordDate.Sub(cmp.Or(cue.Tracking.EndRecordDate, cue.EndDate)) > media.Retention
+			return !isEndedRetained(cue)
 		}
-		return nextFrameDate.Sub(cue.PlannedEndDate()) > media.Retention && cue.Tracking.HasExpired || cue.Revision == 0
+		// A delayed update ends the previous revision in a record after the planned end. The newest revision must not leave first.
+		return cue.Revision == 0 || nextFrameDate.Sub(cue.PlannedEndDate()) > media.Retention && cue.Tracking.HasExpired &&
+			!slices.ContainsFunc(l, func(other media.Cue) bool { return other.ID == cue.ID && isEndedRetained(other) })
 	}
 	if !slices.ContainsFunc(l, isExpired) {
 		return l

@@ -309,6 +309,34 @@ func TestBidThatIsRepeatedLongAfterTheLotGetsItsOutcome(t *testing.T) {
 	}
 }
 
+func TestDelayedWinningBidOutlastsTheRevisionsThatItSupersedes(t *testing.T) {
+	for _, pauseDuration := range []time.Duration{8 * time.Second, 15 * time.Second, 20 * time.Second, 28 * time.Second} {
+		s := startSimulatorWithCue(t, "DURATION=3", "PRICE=1")
+		require.NoError(t, decideCommand(t, s, buildSequencedBid(2)).Err)
+		s.runFor(time.Second)
+		s.now, s.isStalled = s.now.Add(pauseDuration), true
+		s.takeOver()
+		winner := buildSequencedBid(3)
+		winner.RequestAge, winner.KnownRevision = pauseDuration, 2
+		require.NoError(t, decideCommand(t, s, winner).Err) // The deciding record is a gap with the present date.
+		s.isStalled = false
+		firstIndex := len(s.outputs)
+		for range 40 {
+			s.runFor(time.Second)
+			repeated := decideCommand(t, s, winner)
+			require.NoError(t, repeated.Err, "pause of %v", pauseDuration)
+			require.Equal(t, "3", getPrice(repeated.Cues[0]), "pause of %v", pauseDuration)
+		}
+		for _, output := range s.outputs[firstIndex:] {
+			if cues := output.Record.Cues; len(cues) > 0 {
+				require.False(t, cues[len(cues)-1].IsSuperseded(), "pause of %v, record %v", pauseDuration, output.Record.Position)
+			}
+		}
+		require.Empty(t, s.lastRecord().Cues)
+		require.Equal(t, []string{"cue.started 1", "cue.updated 2", "cue.updated 3", "cue.ended expired 3"}, listCueEvents(s))
+	}
+}
+
 func TestBidForAForgottenLotGetsNoFinalRefusal(t *testing.T) {
 	s := startSimulatorWithCue(t, "DURATION=1", "PRICE=1")
 	require.NoError(t, decideCommand(t, s, buildSequencedBid(2)).Err)
