@@ -51,6 +51,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | STATE-601 | Repeated bid | Requiring `sequence`, since [arrival cannot order a retry](order-of-updates.md). That would refuse existing backends. | Argument |
 | STATE-602 | After the show | [A broadcast's ID in each bid](bugs/state-602-repetition-after-a-cue-has-left.md#after-the-show), and request IDs that outlast the show. | Argument |
 | STATE-602 | Pending revocation | [A repetition that continues the confirmation](bugs/state-602-restriction-stays-pending-between-regions.md), with proof that nobody has lifted the restriction. | Argument |
+| STATE-602 | Repeated caption | [The request's arrival at the writer](bugs/state-602-caption-repeated-into-a-pause.md#what-remains), and a memory of dropped captions that outlasts a takeover. | Argument |
 | STATE-603 | Labels; CDN viewers | [Keeping the labels of more shows](bugs/state-603-wrong-bills.md), and [the CDN's logs](bugs/security-606-forged-usage-reports.md). | Argument |
 | STATE-603 | Stall | [A new timeline that takes the backlog's overlap from the lost record](bugs/state-603-stall-is-billed-twice.md). | Argument |
 | STATE-603 | Replay usage | [A disk on each edge, or its writes to the store](bugs/state-603-drained-edge-loses-replay-usage.md). | Argument |

@@ -18,10 +18,18 @@ import (
 	"vaselka/internal/origin/packager"
 )
 
+// maxCaptionWait bounds the time for which a caption with a request_id may have waited in this node. The writer forgets an ID after
+// media.Retention, and would take a repetition that has waited beyond that for a new caption.
+const maxCaptionWait = time.Second
+
 func (a *API) createCaption(request *http.Request, body admin.CreateCaptionRequest) (admin.Caption, error) {
 	command, err := parseCaptionRequest(body)
 	if err != nil {
 		return admin.Caption{}, newError(http.StatusBadRequest, "%v", err)
+	}
+	if earliestTime, _ := a.boundArrival(request); body.RequestID != "" && time.Since(earliestTime) > maxCaptionWait {
+		return admin.Caption{}, newError(http.StatusServiceUnavailable, "the request may have waited in this control node for %v, limit %v, and has had no effect",
+			time.Since(earliestTime).Round(time.Millisecond), maxCaptionWait)
 	}
 	var answer origin.CueAnswer // The writer has awaited etcd.
 	exchange := &writerExchange{API: a, request: origin.CueRequest{Caption: command}}

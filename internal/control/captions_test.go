@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -74,4 +75,32 @@ func TestRepeatedCaptionKeepsItsIDAndBroadcast(t *testing.T) {
 		}
 		require.Equal(t, http.StatusServiceUnavailable, f.sendRequest("POST /v1/channels/shop/captions", "Bearer "+testToken, `{"text": "uncommitted"}`).Code)
 	})
+}
+
+func TestCaptionThatMayBeARepetitionIsNotSentAfterALongStall(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		stallDuration      time.Duration
+		requestID          string
+		expectedStatusCode int
+	}{
+		"a long stall":  {7 * time.Second, "line-1", http.StatusServiceUnavailable},
+		"a short stall": {900 * time.Millisecond, "line-1", http.StatusCreated},
+		"no request_id": {7 * time.Second, "", http.StatusCreated},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			memnet.RunTest(t, func(t *testing.T) {
+				isSent := false
+				f, _ := newCueFixture(t, func(request origin.CueRequest) (origin.CueAnswer, error) {
+					isSent = true
+					return origin.CueAnswer{Caption: request.Caption}, nil
+				})
+				f.stalls.addCheck(time.Now().Add(-test.stallDuration))
+				response := f.sendRequest("POST /v1/channels/shop/captions", "Bearer "+testToken, fmt.Sprintf(`{"text": "Sold", "request_id": %q}`, test.requestID))
+				require.Equal(t, test.expectedStatusCode, response.Code, response.Body.String())
+				require.Equal(t, test.expectedStatusCode == http.StatusCreated, isSent)
+			})
+		})
+	}
 }

@@ -118,6 +118,16 @@ func TestKnownIssueScheduledCaptionIsOnGapsInsteadOfItsLateFrames(t *testing.T) 
 	t.Skip("expected failure of MEDIA-603: no part has the caption")
 }
 
+func TestKnownIssueCaptionWhoseRepetitionAwaitsTheWriterRunsTwice(t *testing.T) {
+	s, command := startCaptionedShow(t), newCaption(1, "Linen", time.Second)
+	accepted := s.runCaption(command).Accepted
+	s.runFor(accepted.StartDate.Add(accepted.Duration + media.Retention - time.Second).Sub(s.now))
+	require.True(t, s.packager.HasCaption(command.ID), "the repetition must arrive at its control node in time")
+	s.runFor(3 * time.Second) // The control node cannot reach the writer.
+	require.NotEqual(t, accepted, s.runCaption(command).Accepted, "if the repetition is recognized, make this test assert that")
+	t.Skip("expected failure of STATE-602: the repetition is a second caption")
+}
+
 func TestCaptionStartsAtItsDateOrWithTheNextRecord(t *testing.T) {
 	s := startCaptionedShow(t)
 	reference := s.lastRecord()
