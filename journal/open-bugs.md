@@ -73,9 +73,11 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | MEDIA-604 | Last gaps | [A query for the final playlist](bugs/media-604-growing-replay-shrinks.md#what-remains), which changes playlists that caches hold. | Argument |
 | MEDIA-604 | Filled gap | Not analyzed. [Only the URIs](bugs/media-604-renamed-segments-outside-browsers.md) have been made stable. | None |
 | STATE-606 | Early value | [Playlists that say what their oldest revision has changed](bugs/state-606-price-precedes-its-frame.md), or hiding the lot, which costs deal reach. | Argument |
+| STATE-606 | Chromium's client | A change in that client, which [repeats segments if playlists have dates](bugs/media-282-native-client-repeats-segments.md). A cue needs them. | Argument |
 | MEDIA-605 | Falling numbers | [No fix](bugs/media-5-numbers-after-reclamation-and-restore.md) below 2^31 without `stream`. Two other margins failed in a model. | Attempt |
 | MEDIA-606 | Restream after a stall | [Dropping what arrives faster than real time](bugs/media-606-restream-gains-a-stall.md) and has the dates of gaps. | Argument |
 | MEDIA-607 | Marks | [Comparing the minima of long windows](bugs/media-607-false-marks-and-rung-changes.md), with marks up to 8 s late. One long window hid losses. Late audio would need [later parts](bugs/media-607-audio-follows-its-part.md). H.265 is not analyzed. | Attempt |
+| MEDIA-607 | Drift | [A discontinuity at each correction](audio-holes.md): one every four minutes for a clock that is 100 ppm slow. | Argument |
 | MEDIA-607 | Unwatched rung; Chromium | [Encoding every rung, or a discontinuity for all viewers](encoder-effort.md). [Segments of at least 1 s](bugs/media-282-native-client-repeats-segments.md) worked, but not for video that passes through. | Argument; attempt |
 | MEDIA-607 | Untraced findings | A reproduction. [Three runs](bugs/media-13-unexplained-violation.md) gave none for the first. | None |
 | STATE-607 | Usage without etcd | Not analyzed. | None |
@@ -101,6 +103,8 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | PROMISE-602 | Late answers | [No fix](bugs/promise-1-late-answers.md) for a process that does not run, or for bytes in a remote queue. [First events](one-turn-per-connection.md#the-late-answers) need a deadline. The soak is not analyzed. | Argument |
 | PROMISE-602 | Starved edge; nginx | More CPU time: [the edge gives up bitrate](starved-edges.md) to keep its deadlines. A fix for nginx is not analyzed. | Argument; none |
 | PROMISE-602 | No CDN secret | Not analyzed. Only the secret identifies a cache. | None |
+| PROMISE-602 | CDNs; long holds | [Lifetimes of under a second](cdn-responses.md), which `Cache-Control` cannot express. Without `hold=long`, each stock player reaches an edge whenever a part is late. | Argument |
+| PROMISE-602 | Moved viewers | [Keeping every viewer on a starved edge](starved-edges.md), which then never gets less load. | Argument |
 | HANG-603 | Archivers | [A prefix of reviews per shard](bugs/hang-603-janitor-scans-the-catalog.md), which the fifth release does not list. | Argument |
 | HANG-603 | Long history | [Paging](bugs/hang-603-history-in-memory.md), which changes the API, and a cache that counts bytes. | Argument |
 | HANG-603 | Revoked viewers | Not analyzed, only measured. | None |
@@ -121,6 +125,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | HANG-607 | Far edge | [A redirect to a near edge](bugs/hang-441-listed-parts-behind-a-narrow-link.md), or listing only what has arrived, which breaks P3. | Argument |
 | HANG-607 | Weights; lost UDP | Not analyzed. | None |
 | HANG-608 | Store without etcd | [No fix](bugs/hang-9-no-resumption-without-etcd.md): a restarted store that renewed the lease broke P3. A longer reserve after a recovery lowered numbers. | Attempt |
+| HANG-608 | A day without etcd; all stores lost | [A larger reserve of numbers](bugs/hang-9-no-resumption-without-etcd.md), which only moves the limit. No node can tell lost stores from cut-off ones that still serve. | Argument |
 | HANG-608 | Firewall | [A read before each seal](bugs/hang-608-regional-takeover-seals-without-etcd.md), with which a kill took 620 ms instead of 400. | Attempt |
 | HANG-608 | Lost record | [The log's decision that it is lost](bugs/hang-80-lost-record-blocks-playlists.md). A timeout made edges disagree. | Attempt |
 | HANG-608 | One origin | [A second kind of writer](bugs/hang-162-one-usable-disk.md), without a generation. | Argument |
@@ -138,7 +143,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | PROMISE-605 | Stalling origin | [More needless takeovers](steal.md#how-long-to-wait); six settings were compared. | Attempt |
 | PROMISE-605 | Regions | [A takeover without etcd's leader](bugs/promise-605-regions-miss-their-time-targets.md#what-remains); a shorter timeout missed the target too. The recipe needs [shorter waits](bugs/promise-605-hlsjs-recipe-stops-in-a-silent-region.md). The outliers are not traced. | Attempt |
 | PROMISE-605 | RTMP uplink; backup | [Transcoding at each silence](capture-time.md#why-a-step-of-2-s-in-delay-still-misses-its-target), which an origin cannot do. The backup's 0.1 s is not analyzed. | Argument |
-| PROMISE-606 | Recipes; manual | [Kubernetes 1.30](bugs/promise-606-deleted-router-is-unready-early.md), and the kubelet's `singleProcessOOMKill`, which a chart cannot set. The pages need editing. | Argument |
+| PROMISE-606 | Recipes | [Kubernetes 1.30](bugs/promise-606-deleted-router-is-unready-early.md), and the kubelet's `singleProcessOOMKill`, which a chart cannot set. | Argument |
 | PROMISE-607 | Pages | Not analyzed. | None |
 | PROMISE-609 | Rollback | [A new lease whenever the members' releases change](bugs/promise-609-resumed-leader-revokes-leases.md). | Argument |
 | PROMISE-609 | Upgrade | The same. | Argument |

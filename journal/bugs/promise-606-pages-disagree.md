@@ -19,14 +19,17 @@
 | C-104 | Video without capacity for a repair | Corrected: it is gray. |
 | C-108, C-113 | What the checker compares | Corrected: the history's cues, which are not thinned, and synthetic channels |
 | C-8, C-110, C-111 | A cut-off region pauses others; a confirmed caption is lost; two webhooks for one update | Fixed in the code, with [PROMISE-605](promise-605-regions-miss-their-time-targets.md), LOSS-602 and STATE-601 |
-| C-13 | The bitrate in a zone's loss | Both figures hold: 26% with 11,000 viewers, and 12% with 6,500 on 100 channels. |
+| C-13 | The bitrate in a zone's loss | Corrected: the measurements omitted the worst valid run, which kept 12% with 6,500 viewers on 100 channels. |
 | C-107 | Gaps at a recording's end | Only the host's absence is left out, which has no listed part. |
 | C-1 | A far edge lists a rung before it fits. | Open: HANG-607 |
 | C-4 | P2 for a URL without `stream` | Open: MEDIA-605 |
-| C-9, C-10, C-11 | Limits without etcd, after a region's loss, and with one origin left | Open: HANG-608 and LOSS-611. The limit of 24 hours without etcd is by design. |
-| C-12, C-106, C-109 | A switch repeats frames, or takes over 1.5 s; unmarked audio | Open: MEDIA-602, PROMISE-605 and MEDIA-607. A frame that drift omits has no mark by design. |
-| C-3, C-5 | P3 behind a CDN, and with `hold=long` | Open, by design: each tier adds 1 s, and such a URL is held for 3 s. |
-| C-7 | A playing viewer is never evicted. | Open, by design: one in 32 refusals of a starved edge asks its player to move. |
-| C-105 | A cue is in every playlist. | Open, by design: those for Chromium's own client have none. |
+| C-9, C-10, C-11 | Limits without etcd, after a region's loss, and with one origin left | Open: HANG-608, which now lists the 24 hours without etcd and the loss of all stores, and LOSS-611. A deletion's 2 s take precedence over P1's window. |
+| C-12, C-106, C-109 | A switch repeats frames, or takes over 1.5 s; unmarked audio | Open: MEDIA-602, PROMISE-605 and MEDIA-607, which now lists the frame that drift omits. |
+| C-3, C-5 | P3 behind a CDN, and with `hold=long` | Open, and now listed as PROMISE-602: each tier adds 1 s, and such a URL is held for 3 s. |
+| C-7 | A playing viewer is never evicted. | Open, and now listed as PROMISE-602: one in 32 refusals of a starved edge asks its player to move. |
+| C-105 | A cue is in every playlist. | Open, and now listed as STATE-606: those for Chromium's own client have none. |
+
+Six of these had first been left out of the known issues as "by design". Each breaks a released statement, so each now has a row there, and the page with the exception links to it.
+A second reading found three more: the README's size of the page (30 kB for 31), the readers of an output's URL, and a run with 20,000 channels that the measurements lacked.
 
 **Tests.** None compares the prose of two pages. The open bugs have their own expected failures.
