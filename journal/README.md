@@ -10,6 +10,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 |---|---|---|
 | Whole system | [Baseline](baseline.md) | What did the first complete pipeline achieve? |
 | | [Where the time goes](where-the-time-goes.md) | How does the main job run at full size? |
+| | [Earlier measurements](earlier-measurements.md) | What did earlier releases measure that has not been repeated? |
 | | [Peak load](peak-load.md) | What did each large run break? |
 | | [System cost](system-cost.md) | What does a long tail cost, and what do batches and timer slack save? |
 | | [Many channels](many-channels.md) | How many small channels survive the loss of a zone on one machine? |
