@@ -185,3 +185,10 @@ The host's TCP times out, and then delivers one window in each round trip of 4 s
 | Transcode at each silence | Not built. It would help on an ingest node with capacity, and never on an origin. |
 
 A receiver cannot enlarge a sender's congestion window, so both RTMP scenarios, whose streams pass through, keep their known issue.
+
+## A worked failure: the uplink stalls for 4 s
+
+1. For 1.5 s the parts are only late. Then the writer ends the segment, lists a gap each second, and reports the host as away.
+2. The link returns, and the encoder sends its backlog in a burst. The classifier dates each frame by its timestamp, so the backlog is 4 s old.
+3. At each old keyframe, the writer waits up to 400 ms for a newer one. The burst holds one, so the older frames are skipped.
+4. The playlist continues at that keyframe, behind a discontinuity. No frame looks newer than it is.

@@ -84,3 +84,11 @@ These ran on Zen 5 virtual machines, three times each unless stated. Links were 
 | An overload of an edge ends | 90% of the bitrate is back within 5 s, and within 9 s without the flag | Both scenarios |
 | A link falls from 2,000 to 120 Mbit/s, and the edge has only its sockets' losses to go by | The worst second has a reach of 44 to 79%, and from 3 s on it is 98.2 to 99.8%. About 250 answers are late. The bitrate is back **11 to 14 s** after the link. | 200 viewers, a queue of 200 ms, seven runs |
 | Answers on steady links of 450 kbit/s with round trips of 60 to 200 ms | None is late through the edge. For 0 to 3 of about 3,200, TCP could send nothing in time. | 40 Go players over TLS through the packet shaper, four runs. Eight Chromium viewers had one in 1,100. |
+
+## A worked failure: a zone is lost at peak
+
+1. A third of all viewers lose their edge, and connect to their backups within a second.
+2. The handshakes run on their own threads, with the workers' credit for new connections. Due answers still go first.
+3. The newcomers request media at once, which marks them as failing over, so they are admitted beyond the limit for new viewers.
+4. The measured use passes 80%. Playlists carry a ceiling, and players step down at their next segment.
+5. The zone returns, routers send joins and swipes there, and the ceiling rises.

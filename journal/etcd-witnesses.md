@@ -108,3 +108,11 @@ disconnects or is silent for 6 s, if its zone has another origin. A draining wit
 | No leader, and only answers from the disks of control nodes' machines, as in the deployment guide after a power loss | All control nodes answer too, because a snapshot of a machine includes its witness. |
 | Too few witnesses that still have their disks | All witnesses and control nodes answer. |
 | That it has been replaced or retired | Never. It exits until its data directory is emptied. |
+
+## A worked failure: two control nodes start from last night's snapshots
+
+1. An operator revokes a stream key. etcd commits that, two witnesses sync its position, and the API confirms it.
+2. All control nodes stop. Two are restored from snapshots, and the third stays off.
+3. The two would form a quorum in which the key is valid. Before they start etcd, they ask the witnesses, and find a position that neither has. They wait, and log it.
+4. Running shows continue, as in any outage of etcd.
+5. The third node returns. The others copy its data, keep their own as `etcd/member-replaced`, and start. The key stays revoked.

@@ -209,3 +209,11 @@ started within the last 600 ms. A relay sends at most one barrier per 50 ms for 
 candidates: an origin that is not the writer names the writer, and the node that passes becomes the parent.
 
 A silent channel or a lack of CPU time starts no search, because probes add load. A child also moves, without a gap, when its relay drains or a nearer parent has room.
+
+## A worked failure: a relay is paused
+
+1. Its edges receive nothing, and their barriers go unanswered. They keep serving what they hold.
+2. After 400 ms the relay is **suspect**. Each edge probes two other candidates, and after 1.5 s the origins too.
+3. Another relay passes a barrier that the paused one has not. The edge adopts it 50 ms later, and fetches what it has missed.
+4. If that takes longer than 600 ms from the last good barrier, the edge answers `503 unconfirmed` meanwhile, and players try their backup.
+5. The relay resumes with old answers in its sockets. They belong to barriers that started too long ago, so they confirm nothing.

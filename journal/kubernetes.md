@@ -29,3 +29,7 @@ A third run, on busy cores, failed at its last step: an ingest node that was rea
 ## Not tested
 
 The images, a real kubelet, a load balancer, DNS caches, storage drivers, and Landlock under a runtime's seccomp profile.
+
+## The test
+
+`TestHelmChart` installs the chart on Kubernetes 1.34's API server, controllers and scheduler. It runs each pod's command itself, as the pod's user, in a network namespace and a root directory of its own.

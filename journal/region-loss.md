@@ -92,3 +92,13 @@ That is 1.15 or 1.5 s before any handshake, sync or fan-out, and a follower that
 **Both changes were reverted.** They had not been run with `region-partition.yaml`, whose longest interval between parts they made 4.4, 5.8 and 4.6 s in three runs, against a target of 3.5. Without them, two runs beside the last two had 2.3 and 2.0 s.
 All five were valid and broke none of P1 to P4. We did not separate the two changes. A further run of `region-leader.yaml` with them had 2.84 s, so their gain was not reliable either. `d277a96a` holds them.
 Both runs without them still had one interval of 1.3 s in a region that was not cut off, where the target is 400 ms. Its cause is not traced.
+
+## A worked failure: the writer's region is cut off, with etcd's leader
+
+| Time | In the region | Elsewhere |
+|---|---|---|
+| 0.5 s | The writer still commits. | Both members of etcd have missed the leader's heartbeats for 300 ms. The nearer one campaigns. |
+| 1 s | The lease has expired. Barriers fail, and hosts are refused with `isolated`. | etcd has a leader. |
+| 1.3 s | | The host reaches an origin, which reads the state from its nearest member of etcd. Three arbiters revoke the lease. |
+| 2 s | | One write opens the new timeline. |
+| After the partition | The old writer sees that, and stops. | The show stays where it is. |
