@@ -68,6 +68,9 @@ type converter struct {
 	// previous is the header of the last record that had a packet, or nil.
 	previous *media.Header
 	timeline timeline
+	trimmer  trimmer
+	// followsTrim reports that the trimmer has dropped a record since previous.
+	followsTrim bool
 }
 
 func (c *converter) convertRecord(next step) ([]packet, error) {
@@ -78,7 +81,12 @@ func (c *converter) convertRecord(next step) ([]packet, error) {
 	if next.followsSkip || next.rungIndex != c.rungIndex {
 		c.isDecodable, c.rungIndex = false, next.rungIndex
 	}
-	isGap := record.Kind == media.KindGap
+	action := c.trimmer.selectAction(next)
+	if action == dropRecord {
+		c.isDecodable, c.followsTrim = false, true
+		return nil, nil
+	}
+	isGap := record.Kind == media.KindGap || action == replaceRecord
 	if c.initID != record.InitID || c.rungIndex >= len(c.initSections) || !isGap && (record.Parts[c.rungIndex].Size == 0 || record.MissingRungs().Contains(c.rungIndex)) {
 		c.isDecodable = false
 		return nil, nil
@@ -122,9 +130,11 @@ func (c *converter) convertRecord(next step) ([]packet, error) {
 		return nil, nil
 	}
 	if !continuesRun {
-		c.timeline.startRun(packets)
+		if paddingTicks := c.timeline.startRun(packets); c.followsTrim {
+			c.trimmer.excessTicks += paddingTicks
+		}
 	}
-	c.previous, c.isDecodable = &record.Header, !isGap
+	c.previous, c.isDecodable, c.followsTrim = &record.Header, !isGap, false
 	return c.timeline.retimePackets(packets), nil
 }
 
