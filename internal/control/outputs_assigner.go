@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,8 +43,10 @@ var outputEvents = map[status.OutputState]string{
 type outputAssigner struct {
 	*API
 	sender *WebhookSender
-	// moveTimes has, for each assignment that does not work, when it is replaced.
-	moveTimes map[outputAssignment]time.Time
+	// impairments has each assignment that does not work.
+	impairments map[outputAssignment]relayImpairment
+	// writerContacts caches the results of listWriterContacts by the relay's name, until the next observation.
+	writerContacts map[string]map[string]bool
 	// stopTimes has, for each relay that has lost a channel's outputs, when it has stopped them. The keys have no boot ID.
 	stopTimes map[outputAssignment]time.Time
 }
@@ -51,6 +54,16 @@ type outputAssigner struct {
 type outputAssignment struct {
 	channelName string
 	relay       metadata.Process
+}
+
+// relayImpairment has the times at which an assignment is replaced. Each is zero unless its cause has lasted without interruption.
+type relayImpairment struct {
+	// silenceDeadline applies to a relay without a report, and stallDeadline to one that lacks a channel which another may get.
+	silenceDeadline, stallDeadline time.Time
+}
+
+func (i relayImpairment) isOverdue(now time.Time) bool {
+	return !i.silenceDeadline.IsZero() && !now.Before(i.silenceDeadline) || !i.stallDeadline.IsZero() && !now.Before(i.stallDeadline)
 }
 
 // RunOutputAssigner assigns outputs while sender's node is elected, until ctx ends.
@@ -96,33 +109,38 @@ func (a *API) needsRelay(entry outputsEntry) bool {
 // observeRelays restarts all timeouts while this node may itself be cut off, because the relays' reports return one by one afterwards.
 func (a *outputAssigner) observeRelays(entries []outputsEntry) {
 	if !a.Outputs.IsCurrent() || !slices.ContainsFunc(a.Directory.ListNodes(topology.RoleRelay), func(relay topology.Node) bool { return a.GetReport(relay.Name) != nil }) {
-		a.moveTimes = nil
+		a.impairments = nil
 	}
-	moveTimes, stopTimes := map[outputAssignment]time.Time{}, map[outputAssignment]time.Time{}
+	a.writerContacts = map[string]map[string]bool{}
+	impairments, stopTimes := map[outputAssignment]relayImpairment{}, map[outputAssignment]time.Time{}
 	for _, entry := range entries {
 		for _, stopping := range entry.Value.Stopping {
 			if assignment := (outputAssignment{entry.Key, metadata.Process{Name: stopping.RelayName}}); stopping.IsMoved {
 				stopTimes[assignment] = cmp.Or(a.stopTimes[assignment], time.Now().Add(movedOutputTimeout))
 			}
 		}
-		assignment, moveTime := outputAssignment{entry.Key, entry.Value.Relay}, time.Now().Add(relayTimeout)
-		if report := a.findProcessReport(assignment.relay); report != nil && a.isCutOffFromWriter(report, entry.Key) {
-			moveTime = time.Now().Add(stallTimeout)
-		} else if report != nil || assignment.relay.Name == "" {
-			continue
+		assignment := outputAssignment{entry.Key, entry.Value.Relay}
+		earlier, report := a.impairments[assignment], a.findProcessReport(assignment.relay)
+		switch {
+		case assignment.relay.Name == "":
+		case report == nil: // A late report does not restart stallTimeout.
+			impairments[assignment] = relayImpairment{cmp.Or(earlier.silenceDeadline, time.Now().Add(relayTimeout)), earlier.stallDeadline}
+		case a.isCutOffFromWriter(report, entry.Key) && a.findSuccessor(entry, true).Name != "":
+			impairments[assignment] = relayImpairment{stallDeadline: cmp.Or(earlier.stallDeadline, time.Now().Add(stallTimeout))}
 		}
-		if earlier, isKnown := a.moveTimes[assignment]; isKnown && earlier.Before(moveTime) {
-			moveTime = earlier
-		}
-		moveTimes[assignment] = moveTime
 	}
-	a.moveTimes, a.stopTimes = moveTimes, stopTimes
+	a.impairments, a.stopTimes = impairments, stopTimes
 }
 
 // isCutOffFromWriter is false while the writer itself does not work, because no other relay would do better.
 func (a *API) isCutOffFromWriter(relayReport *status.Report, channelName string) bool {
+	received, hasWindow := relayReport.FindChannel(channelName)
+	return (!hasWindow || received.IsStale) && a.hasWorkingWriter(channelName)
+}
+
+func (a *API) hasWorkingWriter(channelName string) bool {
 	state := a.States.Cached(channelName).Value
-	if received, hasWindow := relayReport.FindChannel(channelName); hasWindow && !received.IsStale || !state.IsLive() || !state.HasWriter() {
+	if !state.IsLive() || !state.HasWriter() {
 		return false
 	}
 	report := a.GetReport(state.WriterName())
@@ -134,28 +152,68 @@ func (a *API) isCutOffFromWriter(relayReport *status.Report, channelName string)
 	return writer != nil && !writer.IsSuspended && writer.CommitDelaySeconds < 1
 }
 
-// selectRelay keeps a working relay, and one that no other can replace. It otherwise prefers the writer's region.
+// listWriterContacts tells for each writer whether the relay has a current window of any of its channels. It omits the writers of
+// which the report proves nothing.
+func (a *outputAssigner) listWriterContacts(relayName string, report *status.Report) map[string]bool {
+	contacts, isCached := a.writerContacts[relayName]
+	if isCached {
+		return contacts
+	}
+	contacts = map[string]bool{}
+	for channelName, received := range report.SelectChannels(nil) {
+		if state := a.States.Cached(channelName).Value; state.HasWriter() && !contacts[state.WriterName()] && (!received.IsStale || a.hasWorkingWriter(channelName)) {
+			contacts[state.WriterName()] = !received.IsStale
+		}
+	}
+	a.writerContacts[relayName] = contacts
+	return contacts
+}
+
+// mayReachWriter judges a relay by its window of the channel, or else by the writer's other channels, or else by all that it has.
+// It is true for a relay without any.
+func (a *outputAssigner) mayReachWriter(relayName string, report *status.Report, channelName string) bool {
+	if received, hasWindow := report.FindChannel(channelName); hasWindow {
+		return !received.IsStale
+	}
+	contacts := a.listWriterContacts(relayName, report)
+	if isCurrent, isKnown := contacts[a.States.Cached(channelName).Value.WriterName()]; isKnown {
+		return isCurrent
+	}
+	return len(contacts) == 0 || slices.Contains(slices.Collect(maps.Values(contacts)), true)
+}
+
+// selectRelay keeps a working relay, and one that no other can replace.
 func (a *outputAssigner) selectRelay(entry outputsEntry) metadata.Process {
 	if !a.needsRelay(entry) {
 		return metadata.Process{}
 	}
 	current := entry.Value.Relay
 	node, isListed := a.Directory.FindNode(current.Name)
-	moveTime, isImpaired := a.moveTimes[outputAssignment{entry.Key, current}]
-	if isListed && node.BootID == current.BootID && !node.IsDraining && (!isImpaired || time.Now().Before(moveTime)) {
+	isEligible := isListed && node.BootID == current.BootID && !node.IsDraining
+	if isEligible && !a.impairments[outputAssignment{entry.Key, current}].isOverdue(time.Now()) {
 		return current
 	}
+	return cmp.Or(a.findSuccessor(entry, isEligible && a.findProcessReport(current) != nil), current)
+}
+
+// findSuccessor prefers the writer's region, and returns the zero value if no relay can take the outputs. isStalled means that the current
+// relay only lacks the channel, so that another which lacks it too is no successor.
+func (a *outputAssigner) findSuccessor(entry outputsEntry, isStalled bool) metadata.Process {
+	current := entry.Value.Relay
+	node, _ := a.Directory.FindNode(current.Name)
 	ranked := topology.PreferRegion(a.States.Cached(entry.Key).Value.Region, topology.RankNodes(entry.Key, a.Directory.ListNodes(topology.RoleRelay)))
 	if a.findProcessReport(current) != nil && !node.IsDraining { // The relays that precede it may have been cut off too.
 		index := slices.Index(ranked, node) + 1
 		ranked = slices.Concat(ranked[index:], ranked[:index])
 	}
 	for _, node := range ranked {
-		if candidate := (metadata.Process{Name: node.Name, BootID: node.BootID}); !node.IsDraining && a.findProcessReport(candidate) != nil {
+		candidate := metadata.Process{Name: node.Name, BootID: node.BootID}
+		report := a.findProcessReport(candidate)
+		if report != nil && !node.IsDraining && (!isStalled || candidate != current && a.mayReachWriter(node.Name, report, entry.Key)) {
 			return candidate
 		}
 	}
-	return current
+	return metadata.Process{}
 }
 
 // updateEntry writes an entry's changes together with their events, so each is announced once.

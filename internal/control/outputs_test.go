@@ -1,12 +1,14 @@
 package control
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"math"
 	"net/http"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/partlog"
 	"vaselka/internal/transport/memnet"
 )
 
@@ -179,5 +182,110 @@ func TestRepeatedDeletionOfAnOutputWaitsForItsRelay(t *testing.T) {
 		f.reports[cutOffName] = &status.Report{CacheRevision: math.MaxInt64}
 		assertStatus(t, http.StatusNotFound, f.client.DeleteOutput(ctx, "shop", "first"))
 		require.Zero(t, runAssigner())
+	})
+}
+
+// assignerFixture has the live channel "shop" with an output, and the idle relays "relay-1" to "relay-3". Its writer, "origin-1", commits.
+type assignerFixture struct {
+	*fixture
+	assigner *outputAssigner
+	// firstName is the relay that has the output at the start, and otherNames has the others.
+	firstName  string
+	otherNames []string
+}
+
+func runAssignerTest(t *testing.T, test func(*testing.T, *assignerFixture)) {
+	memnet.RunTest(t, func(t *testing.T) {
+		f := &assignerFixture{fixture: newFixture(t), otherNames: []string{"relay-1", "relay-2", "relay-3"}}
+		f.startBroadcast(t)
+		_, err := f.client.CreateOutput(t.Context(), "shop", admin.OutputRequest{ID: "a", URL: "rtmp://target.test/app/key"})
+		require.NoError(t, err)
+		for _, name := range f.otherNames {
+			f.registerNode(t, name, topology.RoleRelay)
+			f.reports[name] = new(status.Report)
+		}
+		f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: new(status.Writer)}}}
+		f.assigner = &outputAssigner{API: f.API, sender: NewWebhookSender(WebhookConfig{Etcd: f.Channels.GetClient(), CheckEtcdSpace: func() error { return nil }})}
+		f.firstName = f.runAssigner(time.Second)
+		f.otherNames = slices.DeleteFunc(f.otherNames, func(name string) bool { return name == f.firstName })
+		f.setWindow("shop", false, f.firstName)
+		require.Equal(t, f.firstName, f.runAssigner(time.Second))
+		test(t, f)
+	})
+}
+
+// runAssigner returns the output's relay after duration, or as soon as that has changed.
+func (f *assignerFixture) runAssigner(duration time.Duration) (relayName string) {
+	for range duration / outputCheckInterval {
+		var writes errgroup.Group
+		entry := f.Outputs.Cached("shop")
+		f.assigner.observeRelays(f.Outputs.ListCached())
+		f.assigner.updateEntry(f.t.Context(), &writes, entry)
+		require.NoError(f.t, writes.Wait())
+		time.Sleep(outputCheckInterval)
+		if relayName = f.Outputs.Cached("shop").Value.Relay.Name; relayName != entry.Value.Relay.Name {
+			break
+		}
+	}
+	return relayName
+}
+
+func (f *assignerFixture) setWindow(channelName string, isStale bool, relayNames ...string) {
+	for _, name := range relayNames {
+		f.reports[name].UpdateChannel(channelName, func(channel *status.Channel) { channel.IsStale = isStale })
+	}
+}
+
+// addChannel starts another channel, whose writer commits.
+func (f *assignerFixture) addChannel(channelName, writerName string) {
+	state := f.States.Cached("shop").Value
+	state.Members = []partlog.Member{{Name: writerName}}
+	_, err := f.States.Update(f.t.Context(), channelName, func(stateEntry) (partlog.State, error) { return state, nil })
+	require.NoError(f.t, err)
+	waitUntil(f.t, func() bool { return f.States.Cached(channelName).Exists() })
+	f.reports[writerName] = cmp.Or(f.reports[writerName], new(status.Report))
+	f.reports[writerName].UpdateChannel(channelName, func(channel *status.Channel) { channel.Writer = new(status.Writer) })
+}
+
+func TestOutputsStayWhileEveryRelayIsStale(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ channelName, writerName string }{{"shop", ""}, {"same-writer", "origin-1"}, {"other-writer", "origin-3"}} {
+		t.Run(test.channelName, func(t *testing.T) {
+			runAssignerTest(t, func(t *testing.T, f *assignerFixture) {
+				if test.writerName != "" {
+					f.addChannel(test.channelName, test.writerName)
+				}
+				if test.writerName != "origin-3" {
+					f.addChannel("reachable", "origin-4")
+					f.setWindow("reachable", false, f.otherNames...)
+				}
+				f.setWindow("shop", true, f.firstName)
+				f.setWindow(test.channelName, true, f.otherNames...)
+				require.Equal(t, f.firstName, f.runAssigner(time.Minute))
+				f.setWindow(test.channelName, false, f.otherNames[1])
+				require.Equal(t, f.firstName, f.runAssigner(stallTimeout-time.Second), "the relays recover one by one")
+				require.Equal(t, f.otherNames[1], f.runAssigner(2*time.Second))
+			})
+		})
+	}
+}
+
+func TestOutputsLeaveAStaleRelayForAnIdleOne(t *testing.T) {
+	t.Parallel()
+	runAssignerTest(t, func(t *testing.T, f *assignerFixture) {
+		f.setWindow("shop", true, f.firstName, f.otherNames[0])
+		require.Equal(t, f.otherNames[1], f.runAssigner(stallTimeout+time.Second))
+	})
+}
+
+func TestLateReportDoesNotShortenTheStallTimeout(t *testing.T) {
+	t.Parallel()
+	runAssignerTest(t, func(t *testing.T, f *assignerFixture) {
+		f.setWindow("shop", true, f.firstName)
+		report := f.reports[f.firstName]
+		delete(f.reports, f.firstName)
+		f.runAssigner(outputCheckInterval)
+		f.reports[f.firstName] = report
+		require.Equal(t, f.firstName, f.runAssigner(stallTimeout-time.Second))
 	})
 }
