@@ -50,7 +50,9 @@ type Config struct {
 	// CueLimits return an error while a channel's cues must not start or change.
 	CueLimits []func(channelName string) error
 	// GetReport returns a node's current status report, or nil.
-	GetReport      func(nodeName string) *status.Report
+	GetReport func(nodeName string) *status.Report
+	// HasExited is status.Collector.HasExited.
+	HasExited      func(nodeName string, bootID uint64) bool
 	DefragmentEtcd func(context.Context) error
 	// VerifyChain returns an error unless the cluster's authority has issued a node certificate.
 	VerifyChain func([]*x509.Certificate) error

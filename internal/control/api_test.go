@@ -60,6 +60,7 @@ func newFixture(t *testing.T) *fixture {
 		Pathways: metadata.NewPathways(etcd), Outputs: metadata.NewOutputs(etcd), DrainedRegions: metadata.NewDrainedRegions(etcd),
 		RevokedCertificates: metadata.NewRevokedCertificates(etcd), Writers: f, UsedCueIDs: origin.NewUsedCueIDs(etcd), Logger: slog.New(slog.DiscardHandler),
 		GetReport: func(name string) *status.Report { return f.reports[name] },
+		HasExited: func(string, uint64) bool { return false },
 	})
 	f.StartServing()
 	for _, run := range []func(context.Context){f.Directory.Run, f.Roster.Run, f.Channels.Run, f.States.Run, f.ScopedTokens.Run, f.UsedCueIDs.Run, f.Pathways.Run, f.Outputs.Run, f.DrainedRegions.Run, f.RevokedCertificates.Run} {

@@ -23,7 +23,8 @@ import (
 
 const (
 	outputCheckInterval = 200 * time.Millisecond
-	// relayTimeout is how long a relay may lack a current report before its outputs move. A move costs each target a reconnection.
+	// relayTimeout is how long a relay may lack a current report before its outputs move, unless its process has exited.
+	// A move costs each target a reconnection.
 	relayTimeout = 2 * time.Second
 	// stallTimeout is how long a relay may lack a channel whose writer commits. It outlasts the search for a new writer.
 	stallTimeout = 5 * time.Second
@@ -123,6 +124,8 @@ func (a *outputAssigner) observeRelays(entries []outputsEntry) {
 		earlier, report := a.impairments[assignment], a.findProcessReport(assignment.relay)
 		switch {
 		case assignment.relay.Name == "":
+		case report == nil && a.HasExited(assignment.relay.Name, assignment.relay.BootID):
+			impairments[assignment] = relayImpairment{silenceDeadline: time.Now()}
 		case report == nil: // A late report does not restart stallTimeout.
 			impairments[assignment] = relayImpairment{cmp.Or(earlier.silenceDeadline, time.Now().Add(relayTimeout)), earlier.stallDeadline}
 		case a.isCutOffFromWriter(report, entry.Key) && a.findSuccessor(entry, true).Name != "":

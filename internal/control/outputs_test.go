@@ -289,3 +289,13 @@ func TestLateReportDoesNotShortenTheStallTimeout(t *testing.T) {
 		require.Equal(t, f.firstName, f.runAssigner(stallTimeout-time.Second))
 	})
 }
+
+func TestOutputsLeaveAnExitedRelayAtOnce(t *testing.T) {
+	t.Parallel()
+	runAssignerTest(t, func(t *testing.T, f *assignerFixture) {
+		delete(f.reports, f.firstName)
+		require.Equal(t, f.firstName, f.runAssigner(relayTimeout/2), "the relay may be paused")
+		f.HasExited = func(nodeName string, _ uint64) bool { return nodeName == f.firstName }
+		require.Contains(t, f.otherNames, f.runAssigner(outputCheckInterval))
+	})
+}

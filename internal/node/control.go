@@ -94,7 +94,7 @@ func (r *controlRole) setUp(node *Node) error {
 	reports.FullRateNodeCount, reports.DefersChannels = 300, true
 	api := control.NewAPI(control.Config{
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
-		Writers: origin.NewCueClient(node.peerDialer), GetReport: reports.Report,
+		Writers: origin.NewCueClient(node.peerDialer), GetReport: reports.Report, HasExited: reports.HasExited,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
 		Pathways: pathways, DrainedRegions: drainedRegions, Roster: roster, DefragmentEtcd: node.etcd.Defragment, VerifyChain: node.authorizer.VerifyChain,
 		Credentials: node.authorizer.Credentials, RevokedCertificates: node.revocations,

@@ -21,6 +21,9 @@ const (
 	minRetryDelay, maxRetryDelay = 500 * time.Millisecond, 10 * time.Second
 	// stableDuration is how long a connection must last to end a series of failures.
 	stableDuration = 5 * time.Second
+	// staleConnectionTimeout is how long after a move the retries do not back off. An SRT listener refuses the key until the failed relay's
+	// connection has timed out, which takes 5 s by default.
+	staleConnectionTimeout = 7 * time.Second
 	// An output is slow once it has not reached the live edge for slowTimeout, and for slowTimeout after a skip.
 	slowTimeout = 5 * time.Second
 	// recheckInterval bounds a wait for the window, so that missingTimeout applies while it does not change.
@@ -84,7 +87,7 @@ func (o *output) run(ctx context.Context) {
 		})
 		startedAt := time.Now()
 		isConnected, err := o.sendBroadcast(ctx, view.untilOffAir, view.Window[start].Position)
-		if isConnected && time.Since(startedAt) > stableDuration {
+		if isConnected && time.Since(startedAt) > stableDuration || time.Since(o.channel.startTime) < staleConnectionTimeout {
 			delays.Reset()
 		}
 		if err != nil && ctx.Err() == nil && view.untilOffAir.Err() == nil {

@@ -352,6 +352,24 @@ func TestRefusalIsReportedWithoutTheKey(t *testing.T) {
 	})
 }
 
+func TestRetriesDoNotBackOffWhileATargetMayHoldTheFailedRelaysConnection(t *testing.T) {
+	runRelay(t, func(r *testRelay) {
+		const refusalDuration = 5 * time.Second
+		r.broadcastSeconds(1)
+		moveTime := time.Now()
+		r.service.Dialer.DialTCP = func(context.Context, netip.AddrPort) (net.Conn, error) {
+			if time.Since(moveTime) < refusalDuration {
+				return nil, net.ErrClosed
+			}
+			return r.acceptConnection(), nil
+		}
+		r.assigned.Relay.Name = "failed"
+		r.assignOutputs("first")
+		r.broadcastSeconds(6)
+		require.NotEmpty(t, r.getOnlySession("first").pictures)
+	})
+}
+
 func TestConnectionStartsOnceTheTranscoderEncodesItsRung(t *testing.T) {
 	runRelay(t, func(r *testRelay) {
 		r.isSubstitute = true

@@ -58,7 +58,9 @@ func (c *stallConversion) addRecord(record *media.Record) {
 	}
 }
 
-func formatPartLabel(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("part"), index) }
+func formatPartLabel(index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte("part"), index)
+}
 
 func (c *stallConversion) addStall(seconds int) {
 	for range seconds {

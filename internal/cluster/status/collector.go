@@ -2,7 +2,10 @@ package status
 
 import (
 	"context"
+	"errors"
+	"io"
 	"sync"
+	"syscall"
 	"time"
 
 	"vaselka/internal/cluster/topology"
@@ -48,6 +51,17 @@ type subscription struct {
 	receivedAt time.Time
 	// divisor is the highest that has been requested.
 	divisor int
+	// followsClose reports that the node has closed a connection with reports, and has refused each one between that and this.
+	followsClose bool
+}
+
+// hasExited needs both a close and a refusal. A running node closes connections too, and a firewall refuses or resets them.
+func (s *subscription) hasExited() bool {
+	return s.followsClose && errors.Is(s.conn.Err(), syscall.ECONNREFUSED)
+}
+
+func (s *subscription) isClosedByNode() bool {
+	return !s.receivedAt.IsZero() && errors.Is(s.conn.Err(), io.EOF)
 }
 
 // NewCollector returns a collector of the reports of the nodes that listNodes returns.
@@ -69,6 +83,15 @@ func (c *Collector) Report(nodeName string) *Report {
 		return current.getReport()
 	}
 	return nil
+}
+
+// HasExited reports whether the process with bootID has closed its connection, and its address refuses new ones. It is false for
+// a process that is paused or unreachable.
+func (c *Collector) HasExited(nodeName string, bootID uint64) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	found := c.subscriptions[nodeName]
+	return found != nil && found.bootID == bootID && found.hasExited()
 }
 
 // FindLoad is Report for a collector of loads. It returns the same pointer until the node reports again.
@@ -126,7 +149,9 @@ func (c *Collector) reconcileSubscriptions(nodes []topology.Node) {
 	for _, node := range nodes {
 		current := c.subscriptions[node.Name]
 		if current == nil || current.bootID != node.BootID || current.conn.Err() != nil && time.Since(current.startedAt) > 2*ReportInterval {
+			followsClose := current != nil && current.bootID == node.BootID && (current.isClosedByNode() || current.hasExited())
 			current = c.subscribe(node)
+			current.followsClose = followsClose
 		}
 		if c.FullRateNodeCount > 0 {
 			current.raiseDivisor(min(maxDivisor, 1+(len(nodes)-1)/c.FullRateNodeCount))

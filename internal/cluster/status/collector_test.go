@@ -3,8 +3,13 @@ package status
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
+	"net"
+	"os"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -90,4 +95,62 @@ func TestRateLimitedCollectorOfManyNodesSkipsReports(t *testing.T) {
 			require.Less(t, current, int64(40), "no report was skipped")
 		}
 	})
+}
+
+// faultySocket replaces the error of a read with err.
+type faultySocket struct {
+	net.Conn
+	err error
+}
+
+func (s faultySocket) Read(buffer []byte) (int, error) {
+	size, err := s.Conn.Read(buffer)
+	if err != nil {
+		err = s.err
+	}
+	return size, err
+}
+
+func TestOnlyACloseAndARefusalProveAnExit(t *testing.T) {
+	for name, test := range map[string]struct {
+		readError, dialError error
+		expected             bool
+	}{
+		"exit":                   {io.EOF, syscall.ECONNREFUSED, true},
+		"close by a live node":   {io.EOF, nil, false},
+		"close and partition":    {io.EOF, syscall.EHOSTUNREACH, false},
+		"firewall that rejects":  {syscall.ECONNRESET, syscall.ECONNREFUSED, false},
+		"timeout and a firewall": {os.ErrDeadlineExceeded, syscall.ECONNREFUSED, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunTest(t, func(t *testing.T) {
+				const bootID = 10
+				tlsConfig, directory, sockets := pkitest.NewNodeConfig(t), new(testDirectory), make(chan net.Conn, 100)
+				directory.startEdge(t, tlsConfig, bootID)
+				var hasFault atomic.Bool
+				dialSocket := func(ctx context.Context, address string) (net.Conn, error) {
+					if hasFault.Load() && test.dialError != nil {
+						return nil, test.dialError
+					}
+					socket, err := memnet.Dial(ctx, address)
+					sockets <- socket
+					return faultySocket{socket, test.readError}, err
+				}
+				collector := NewCollector(func() []topology.Node { return directory.ListNodes(topology.RoleEdge) }, wire.Dialer{TLSConfig: tlsConfig, DialSocket: dialSocket})
+				go collector.Run(t.Context())
+				time.Sleep(2100 * time.Millisecond)
+				require.NotNil(t, collector.Report("edge-1"))
+				hasFault.Store(true)
+				require.NoError(t, (<-sockets).Close())
+				for range 20 {
+					time.Sleep(ReportInterval / 2)
+					require.Equal(t, test.expected, collector.HasExited("edge-1", bootID))
+					require.False(t, collector.HasExited("edge-1", bootID+1))
+				}
+				hasFault.Store(false)
+				time.Sleep(2 * time.Second)
+				require.False(t, collector.HasExited("edge-1", bootID))
+			})
+		})
+	}
 }
