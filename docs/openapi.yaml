@@ -845,6 +845,7 @@ components:
         cdn_names: { type: string, description: "The CDNs of a router, separated by spaces" }
         store_use_time: { type: string, description: "When the file:// store that the node saw at its start got its identity or its newest broadcast, in Unix nanoseconds" }
         copies_roots: { type: boolean, description: An archiver that stores a copy of the root of each recording that it ends }
+        reports_to_relays: { type: boolean, description: A relay whose status other relays may read }
         draining: { type: boolean }
         state: { type: string, enum: [up, draining, unreachable, down] }
         reporting: { type: boolean, description: False if this control node receives no status from the node }

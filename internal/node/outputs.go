@@ -38,8 +38,14 @@ func (o outputNetworks) parse() (networks []netip.Prefix, err error) {
 	return networks, nil
 }
 
+// selectReportingRelays returns the relays whose status the relay selfName may read.
+func selectReportingRelays(relays []topology.Node, selfName string) []topology.Node {
+	return slices.DeleteFunc(slices.Clone(relays), func(relay topology.Node) bool { return relay.Name == selfName || !relay.ReportsToRelays })
+}
+
 // addOutputs makes a relay send the outputs that are assigned to it.
 func (n *Node) addOutputs(tree *fanout.Node, allowedNetworks []netip.Prefix) {
+	n.self.ReportsToRelays = true
 	outputs := metadata.NewOutputs(n.etcd)
 	var service *restream.Service
 	// Only a relay that lacks etcd follows the others' reports.
@@ -47,7 +53,7 @@ func (n *Node) addOutputs(tree *fanout.Node, allowedNetworks []netip.Prefix) {
 		if outputs.IsCurrent() {
 			return nil
 		}
-		return slices.DeleteFunc(slices.Clone(n.directory.ListNodes(topology.RoleRelay)), func(relay topology.Node) bool { return relay.Name == n.self.Name })
+		return selectReportingRelays(n.directory.ListNodes(topology.RoleRelay), n.self.Name)
 	}
 	reports := status.NewCollector(func() []topology.Node {
 		if service.IsIdle() {

@@ -56,6 +56,8 @@ type Node struct {
 	ProtocolVersion int `json:"protocol_version,omitempty"`
 	// CopiesRoots marks an archiver that stores a copy of each root that it ends. The fifth release does not.
 	CopiesRoots bool `json:"copies_roots,omitempty"`
+	// ReportsToRelays marks a relay whose status other relays may read. The fifth release denies that, and counts each attempt.
+	ReportsToRelays bool `json:"reports_to_relays,omitempty"`
 	// IsShield marks an edge that serves only CDNs.
 	IsShield bool `json:"shield,omitempty"`
 	// CDNNames has those of a router's CDNs, separated by spaces.
