@@ -69,8 +69,6 @@ type converter struct {
 	previous *media.Header
 	timeline timeline
 	trimmer  trimmer
-	// followsTrim reports that the trimmer has dropped a record since previous.
-	followsTrim bool
 }
 
 func (c *converter) convertRecord(next step) ([]packet, error) {
@@ -83,7 +81,7 @@ func (c *converter) convertRecord(next step) ([]packet, error) {
 	}
 	action := c.trimmer.selectAction(next)
 	if action == dropRecord {
-		c.isDecodable, c.followsTrim = false, true
+		c.isDecodable = false
 		return nil, nil
 	}
 	isGap := record.Kind == media.KindGap || action == replaceRecord
@@ -130,11 +128,9 @@ func (c *converter) convertRecord(next step) ([]packet, error) {
 		return nil, nil
 	}
 	if !continuesRun {
-		if paddingTicks := c.timeline.startRun(packets); c.followsTrim {
-			c.trimmer.excessTicks += paddingTicks
-		}
+		c.trimmer.paddingTicks += c.timeline.startRun(packets)
 	}
-	c.previous, c.isDecodable, c.followsTrim = &record.Header, !isGap, false
+	c.previous, c.isDecodable = &record.Header, !isGap
 	return c.timeline.retimePackets(packets), nil
 }
 

@@ -31,6 +31,8 @@ const (
 type trimmer struct {
 	// excessTicks is the sum of the records' RepeatedDuration, less what has been dropped.
 	excessTicks int64
+	// paddingTicks is the time that the joins of runs have added. It becomes excess only in a backlog, so nothing is dropped without one.
+	paddingTicks int64
 	// isTrimming is true from a dropped record until the next keyframe or gap.
 	isTrimming bool
 	// groupTicks is the duration since the last keyframe. It is 0 if records are missing since then.
@@ -59,7 +61,9 @@ func (t *trimmer) selectAction(next step) trimAction {
 		t.excessTicks = 0
 	}
 	t.previous = &record.Header
-	t.excessTicks += media.DurationToTicks(record.RepeatedDuration)
+	if record.RepeatedDuration > 0 {
+		t.excessTicks, t.paddingTicks = t.excessTicks+media.DurationToTicks(record.RepeatedDuration)+t.paddingTicks, 0
+	}
 	if startsGroup || t.groupTicks > 0 {
 		// remainingTicks is not positive if no interval is known, or the keyframe is overdue.
 		remainingTicks := slices.Max(t.intervals[:]) - t.groupTicks

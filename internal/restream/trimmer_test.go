@@ -16,9 +16,10 @@ import (
 
 // stallConversion feeds a converter with parts of 200 ms, each with one picture and one audio frame that end with the part's index.
 type stallConversion struct {
-	t         *testing.T
-	converter converter
-	next      media.Header
+	t                 *testing.T
+	converter         converter
+	next              media.Header
+	compositionOffset int32
 	// elapsed is the time at which the last record has arrived, and sendTime the time of the last record that had a packet.
 	elapsed, sendTime, maxSilence time.Duration
 	// sentIndex is that of the last picture of the host that the target has received.
@@ -77,7 +78,7 @@ func (c *stallConversion) addGroup(partCount int, speed float64, backlog time.Du
 		record, label := &media.Record{Header: c.next}, formatPartLabel(c.next.Index)
 		record.Duration, record.RepeatedDuration = partTicks, min(time.Duration((1-1/speed)*float64(media.PartTarget)), backlog)
 		backlog -= record.RepeatedDuration
-		picture := media.Frame{DecodeTime: record.MediaTime, Duration: partTicks, IsKeyframe: index == 0}
+		picture := media.Frame{DecodeTime: record.MediaTime, Duration: partTicks, CompositionOffset: c.compositionOffset, IsKeyframe: index == 0}
 		picture.Data = avc.AppendUnits(nil, append([]byte{map[bool]byte{true: 0x65, false: 0x41}[picture.IsKeyframe]}, label...))
 		chunks, size := (&fmp4.Fragment{Video: []media.Frame{picture}, Audio: []media.Frame{{DecodeTime: record.MediaTime, Duration: partTicks, Data: label}}}).AppendSlices(nil)
 		record.Payload, record.Parts = slices.Concat(chunks...), []media.RungPart{{Size: size, IsIndependent: picture.IsKeyframe}}
@@ -110,6 +111,18 @@ func TestOutputDoesNotRepeatTheTimeOfAStall(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestJoinsOfManyStallsAddNoTime(t *testing.T) {
+	c := newStallConversion(t)
+	c.compositionOffset = media.Timescale / 10
+	for range 100 {
+		c.addGroup(10, 1, 0)
+		c.addStall(2)
+		c.addGroup(10, 2, c.addGroup(10, 2, 2*time.Second))
+	}
+	c.addGroup(10, 1, 0)
+	require.InDelta(t, 0.5, c.measureLead().Seconds(), 0.6)
 }
 
 func TestOutputDropsNothingOfAHostThatStaysLate(t *testing.T) {
