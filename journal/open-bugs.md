@@ -23,7 +23,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | LOSS-611 | Lost region | [A copy in a second region before each listing](bugs/loss-611-edge-drops-parts-of-a-lost-region.md#what-remains): one more round trip per part, and every rung on the far link. | Argument |
 | LOSS-611 | Earlier archiver | The archivers' upgrade. [No filter at an origin reaches it](bugs/loss-611-second-region-loss-drops-listed-parts.md#what-remains). | Argument |
 | LOSS-613 | Waiting cues | [An unbounded queue, or writes to etcd](bugs/loss-613-encoders-cues-are-dropped.md) that the limits exist to prevent. | Argument |
-| LOSS-613 | Restream | [No exact fix](bugs/loss-613-relay-failure-interrupts-a-restream.md): neither protocol says what a target has played. A move at the first reset would save up to 2 s over RTMP. | Argument |
+| LOSS-613 | Restream | [No exact fix](bugs/loss-613-relay-failure-interrupts-a-restream.md): neither protocol says what a target has played. Only a process that exits is replaced at once. | Argument |
 | LOSS-613 | Assumptions | [No fix](etcd-witnesses.md#what-remains) for restored witnesses. [Keeping a still's pictures](deferred-pictures.md#reversed) gave them false dates. | Argument; attempt |
 
 ## Security
@@ -75,7 +75,6 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | STATE-606 | Early value | [Playlists that say what their oldest revision has changed](bugs/state-606-price-precedes-its-frame.md), or hiding the lot, which costs deal reach. | Argument |
 | STATE-606 | Chromium's client | A change in that client, which [repeats segments if playlists have dates](bugs/media-282-native-client-repeats-segments.md). A cue needs them. | Argument |
 | MEDIA-605 | Falling numbers | [No fix](bugs/media-5-numbers-after-reclamation-and-restore.md) below 2^31 without `stream`. Two other margins failed in a model. | Attempt |
-| MEDIA-606 | Restream after a stall | [Dropping what arrives faster than real time](bugs/media-606-restream-gains-a-stall.md) and has the dates of gaps. | Argument |
 | MEDIA-607 | Marks | [Comparing the minima of long windows](bugs/media-607-false-marks-and-rung-changes.md), with marks up to 8 s late. One long window hid losses. Late audio would need [later parts](bugs/media-607-audio-follows-its-part.md). H.265 is not analyzed. | Attempt |
 | MEDIA-607 | Drift | [A discontinuity at each correction](audio-holes.md): one every four minutes for a clock that is 100 ppm slow. | Argument |
 | MEDIA-607 | Unwatched rung; Chromium | [Encoding every rung, or a discontinuity for all viewers](encoder-effort.md). [Segments of at least 1 s](bugs/media-282-native-client-repeats-segments.md) worked, but not for video that passes through. | Argument; attempt |
@@ -165,14 +164,12 @@ Independent tests of the last fixes saw these, and did not repeat or trace them.
 |---|---|
 | A recovery revoked one viewer whom neither the newer backup nor the last state had revoked. | 1 of 33 runs with the fifth release in the cluster and a mistaken restore. That run had no diagnostics. |
 | Chromium's own client got `DEMUXER_ERROR_COULD_NOT_PARSE` at a seek in a repaired growing replay. | 4 of 5 runs on d8a342b5, and 0 of 2 on ecf6602c. With only such clients, 0 of 12 on 5dc8b727 and on ecf6602c, where one stayed at 0. |
-| Two healthy relays exchanged their outputs, and both targets reconnected. | Once, 8 s after all origins had returned on saturated cores. By reading, `isCutOffFromWriter` also moves an output when every relay is stale. |
 | After a transcoder's restart, 2 s of silence had its discontinuity one keyframe late. | Once, on saturated cores |
 | A restarted control node needed 48 s to become ready. | Once, on saturated cores |
 | A recording has 12 s that a cut-off writer had stored and no edge had listed, beside gaps of the same dates. | Once. Its usage was not compared. |
 | An edge that had been cut off for 35 s answered 503 until 5.3 s after the partition's end, against a target of 4. | Once, on busy cores |
 | Listed parts got timeouts or 503. | 20 requests of one run, whose recorder was late for over half of the time. An earlier run had 139. |
 | An edge served a final playlist 89 to 101 s after its channel's deletion, where [51 s](bugs/state-607-idle-edge-lacks-a-final-playlist.md) are expected. | The only control node had restarted every 10 s. |
-| A relay of the fifth release logs `access denied` as an error for an upgraded relay's `status`. | Outputs were not affected. |
 | Three tests may be too weak. | By reading: `TestIdleEdgeServesTheFinalPlaylistOfADeletedChannel` polls, so a first 404 passes. `requirePrimaryStaysOnAir` reads only the last window. The checker's `trimCaptionBackground` does not bound the gaps that it drops. |
 
 Those tests ran no wrong wall clocks, and judged no time target in their random faults.
