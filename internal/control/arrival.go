@@ -85,6 +85,18 @@ func (h *stallHistory) listStalls(now time.Time) []stall {
 	return h.stalls
 }
 
+// measureLongestSince returns the duration of the longest stall that began at startTime or later.
+func (h *stallHistory) measureLongestSince(startTime, now time.Time) (duration time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, s := range h.listStalls(now) {
+		if !s.startTime.Before(startTime) {
+			duration = max(duration, s.measureDuration())
+		}
+	}
+	return duration
+}
+
 // findStart returns the start of the oldest stall that may have held back a request which was seen at seenTime, or else seenTime.
 // isKernelTime says that the kernel has received it then, so that only a stall of the whole machine can have delayed it.
 func (h *stallHistory) findStart(seenTime, now time.Time, isKernelTime bool) time.Time {

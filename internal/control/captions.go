@@ -27,7 +27,9 @@ func (a *API) createCaption(request *http.Request, body admin.CreateCaptionReque
 	if err != nil {
 		return admin.Caption{}, newError(http.StatusBadRequest, "%v", err)
 	}
-	if earliestTime, _ := a.boundArrival(request); body.RequestID != "" && time.Since(earliestTime) > maxCaptionWait {
+	// A series of short stalls moves earliestTime back by seconds for every request, although the node reads between them.
+	earliestTime, latestTime := a.boundArrival(request)
+	if body.RequestID != "" && max(time.Since(latestTime), a.stalls.measureLongestSince(earliestTime, time.Now())) > maxCaptionWait {
 		return admin.Caption{}, newError(http.StatusServiceUnavailable, "the request may have waited in this control node for %v, limit %v, and has had no effect",
 			time.Since(earliestTime).Round(time.Millisecond), maxCaptionWait)
 	}

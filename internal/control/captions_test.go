@@ -81,12 +81,14 @@ func TestCaptionThatMayBeARepetitionIsNotSentAfterALongStall(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		stallDuration      time.Duration
+		stallCount         int
 		requestID          string
 		expectedStatusCode int
 	}{
-		"a long stall":  {7 * time.Second, "line-1", http.StatusServiceUnavailable},
-		"a short stall": {900 * time.Millisecond, "line-1", http.StatusCreated},
-		"no request_id": {7 * time.Second, "", http.StatusCreated},
+		"a long stall":      {7 * time.Second, 1, "line-1", http.StatusServiceUnavailable},
+		"a short stall":     {900 * time.Millisecond, 1, "line-1", http.StatusCreated},
+		"many short stalls": {75 * time.Millisecond, 40, "line-1", http.StatusCreated},
+		"no request_id":     {7 * time.Second, 1, "", http.StatusCreated},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -96,7 +98,9 @@ func TestCaptionThatMayBeARepetitionIsNotSentAfterALongStall(t *testing.T) {
 					isSent = true
 					return origin.CueAnswer{Caption: request.Caption}, nil
 				})
-				f.stalls.addCheck(time.Now().Add(-test.stallDuration))
+				for count := test.stallCount; count > 0; count-- {
+					f.stalls.addCheck(time.Now().Add(-time.Duration(count) * test.stallDuration))
+				}
 				response := f.sendRequest("POST /v1/channels/shop/captions", "Bearer "+testToken, fmt.Sprintf(`{"text": "Sold", "request_id": %q}`, test.requestID))
 				require.Equal(t, test.expectedStatusCode, response.Code, response.Body.String())
 				require.Equal(t, test.expectedStatusCode == http.StatusCreated, isSent)

@@ -6,7 +6,10 @@
 
 **Cause.** The writer forgets an ID after the documented 16 s, counted until the request reaches it, and not until the request reaches the cluster.
 
-**Fix.** A control node answers 503, without sending it, to a caption with a `request_id` that may have waited there for over 1 s. It bounds the arrival as it does for a bid.
+**Fix.** A control node answers 503, without sending it, to a caption with a `request_id` that may have waited there for over 1 s. It counts the age that the kernel reports, and the longest single stall that can have held the request.
+
+**Regression.** The first fix used a bid's earliest arrival, which joins successive stalls for up to 5 s. An independent test stopped a control node for 75 of each 100 ms, and 36 of 36 new captions got 503,
+although each was answered in about 70 ms. With single stalls, all 12 of each case get 201, and the repetition into a pause of 7 s still gets 503.
 
 | Option | Why not |
 |---|---|
@@ -21,5 +24,5 @@
 
 ## What remains
 
-A repetition that arrives in time is still doubled if a later delay carries it past the 16 s: up to 1 s in the control node, up to 5 s while that node looks for the writer, or a pause of the writer
+A repetition that arrives in time is still doubled if a later delay carries it past the 16 s: up to 1 s in the control node, or more in a series of shorter stalls, up to 5 s while that node looks for the writer, or a pause of the writer
 (`TestKnownIssueCaptionWhoseRepetitionAwaitsTheWriterRunsTwice`). The second option above would close that, except across a takeover. It was not built.
