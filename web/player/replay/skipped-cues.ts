@@ -21,7 +21,8 @@ export class SkippedCues {
       for (const cue of cues) if (cue.firstStartDate >= this.#gapDate && cue.firstStartDate < date + segment.durationMs && cue.endReason !== "updated") this.#pending.set(cue.id, cue);
       return cues;
     }
-    const ended = [...this.#pending.values()].filter((cue) => (cue.endReason ? cue.endDate : cue.plannedEndDate) <= date);
+    // A cue that ended at its start has never run, and live viewers have seen it only if it sold out.
+    const ended = [...this.#pending.values()].filter((cue) => (cue.firstStartDate < cue.endDate || cue.endReason === "sold-out") && cue.endDate <= date);
     this.#moved = [...this.#moved.filter(({ id, plannedEndDate }) => date < plannedEndDate && !this.#pending.has(id)), ...ended.map((cue) => ({
       ...cue, firstStartDate: date, startDate: date, plannedEndDate: date + displayMs, endDate: date, endReason: cue.endReason === "sold-out" ? cue.endReason : "",
     }))];
