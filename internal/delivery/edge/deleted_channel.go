@@ -207,7 +207,9 @@ func buildFinalWindow(source, last *media.Header) fanout.Window {
 	gap := media.Header{
 		Timeline: last.Timeline, Position: last.Position, Kind: media.KindGap, TargetDuration: last.TargetDuration,
 		MediaTime: last.MediaTime, Duration: media.DurationToTicks(media.PartTarget), CaptureDate: last.CaptureDate,
-		DiscontinuityCount: last.DiscontinuityCount, Ladder: source.Ladder, InitID: ^source.InitID, InitSections: source.InitSections,
+		Ladder: source.Ladder, InitID: ^source.InitID, InitSections: source.InitSections,
+		// Index 0 makes the gap a timeline's start, where an odd count would lower EXT-X-DISCONTINUITY-SEQUENCE by 1.
+		DiscontinuityCount: media.CalculateFirstDiscontinuityCount(last.DiscontinuityCount, false),
 	}
 	end := gap
 	end.Kind, end.Index, end.Position, end.Duration, end.InitSections = media.KindEnd, 1, gap.NextPosition(), 0, nil

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
+	"vaselka/internal/media/mediatest"
 )
 
 // deleteChannel ends the broadcast, and removes the channel from the catalog and then from the tree.
@@ -247,4 +249,28 @@ func TestIdleEdgeRepeatsAFailedReadOfTheEnd(t *testing.T) {
 		require.Equal(f, http.StatusServiceUnavailable, stream.response().Status())
 		f.requireFinalPlaylist(f.getConfirmed(playlistPath))
 	})
+}
+
+func TestFinalPlaylistDoesNotLowerTheDiscontinuitySequence(t *testing.T) {
+	for count := range uint64(4) {
+		last := &media.Header{Kind: media.KindEnd, Index: 40, Position: media.Position{Sequence: 108}, DiscontinuityCount: count, Ladder: mediatest.Ladder}
+		text := hls.BuildMediaPlaylist(buildFinalWindow(last, last), "240p").Render()
+		require.Contains(t, string(text), fmt.Sprintf("#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", count+count%2))
+	}
+}
+
+func TestKnownIssueSuccessorWithTheSameIDGetsTheEndedWindow(t *testing.T) {
+	var firstSequence uint64
+	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, _ string) {
+		f.deleteChannel(entry)
+		f.advanceConfirmed(2 * time.Second)
+		f.requireFinalPlaylist(f.getConfirmed(playlistPath))
+		*entry = CatalogEntry{Exists: true, IsPublic: true, ID: 1, Revision: 9}
+		f.update(func(view *fanout.View) { *view = fanout.View{ChannelID: 1, Window: f.log.Records} }) // A writer that has missed the deletion returns.
+		playlist, err := hls.ParseMediaPlaylist([]byte(f.getConfirmed(playlistPath).body()))
+		require.NoError(f, err, "if no playlist is served, make this test assert that")
+		firstSequence = playlist.Segments[0].Sequence
+	})
+	require.Less(t, firstSequence, uint64(108), "if the number does not fall, make this test assert that")
+	t.Skipf("expected failure of MEDIA-605: the media sequence number fell from 108 to %d", firstSequence)
 }
