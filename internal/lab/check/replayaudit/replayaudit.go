@@ -99,9 +99,9 @@ func (a Auditor) auditChannel(ctx context.Context, channel admin.ArchivedChannel
 			})
 		}
 		baseURL := fmt.Sprintf("%s/replay/%s/%s/", a.Cluster.PlaybackURL, currentName, broadcast.ID)
-		var endsWithCaption bool
+		var lastCaption *finalCaption
 		if len(broadcast.Rungs) > 0 {
-			if replay.Captions, endsWithCaption, err = fetchCaptions(ctx, baseURL); err != nil {
+			if replay.Captions, lastCaption, err = fetchCaptions(ctx, baseURL); err != nil {
 				return fmt.Errorf("read the captions of broadcast %s of channel %s: %w", broadcast.ID, channel.Name, err)
 			}
 		}
@@ -109,7 +109,7 @@ func (a Auditor) auditChannel(ctx context.Context, channel admin.ArchivedChannel
 		for _, rung := range broadcast.Rungs {
 			group.Go(func() error {
 				replay := history.Replay{Channel: replay.Channel, BroadcastID: replay.BroadcastID, StartTime: replay.StartTime, Rung: rung}
-				return a.auditRung(ctx, baseURL, replay, endsWithCaption)
+				return a.auditRung(ctx, baseURL, replay, lastCaption)
 			})
 		}
 		if err := group.Wait(); err != nil {
@@ -134,7 +134,7 @@ func fetchPlaylist(ctx context.Context, location *url.URL) (*m3u8.Playlist, erro
 	})
 }
 
-func (a Auditor) auditRung(ctx context.Context, baseURL string, replay history.Replay, endsWithCaption bool) error {
+func (a Auditor) auditRung(ctx context.Context, baseURL string, replay history.Replay, lastCaption *finalCaption) error {
 	location, err := url.Parse(baseURL + "index.m3u8")
 	if err != nil {
 		return err
@@ -155,7 +155,7 @@ func (a Auditor) auditRung(ctx context.Context, baseURL string, replay history.R
 	if playlist, err = fetchPlaylist(ctx, variant); err != nil {
 		return err
 	}
-	for _, segment := range trimCaptionBackground(playlist.Segments, endsWithCaption) {
+	for _, segment := range trimCaptionBackground(playlist.Segments, lastCaption) {
 		reported := replay
 		// A replay lists another rung where this one has a gap.
 		if reported.IsGap = segment.IsGap || path.Dir(segment.URI) != replay.Rung; !reported.IsGap {
