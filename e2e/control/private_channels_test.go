@@ -226,12 +226,12 @@ func TestTokenWithoutAChannelIDPlaysNoLaterChannel(t *testing.T) {
 
 func TestIdleEdgeServesTheFinalPlaylistOfADeletedChannel(t *testing.T) {
 	t.Parallel()
-	checkFinalPlaylists(t, false, func(cluster *launcher.Cluster) { harness.RunChannelCommand(t, cluster, "delete", "shop") })
+	checkFinalPlaylists(t, false, func(t *testing.T, cluster *launcher.Cluster) { harness.RunChannelCommand(t, cluster, "delete", "shop") })
 }
 
 func TestIdleEdgeServesTheFinalPlaylistOfAnEndedAndDeletedChannel(t *testing.T) {
 	t.Parallel()
-	checkFinalPlaylists(t, true, func(cluster *launcher.Cluster) {
+	checkFinalPlaylists(t, true, func(t *testing.T, cluster *launcher.Cluster) {
 		harness.RunChannelCommand(t, cluster, "end", "shop")
 		harness.RunChannelCommand(t, cluster, "delete", "shop")
 	})
@@ -239,7 +239,7 @@ func TestIdleEdgeServesTheFinalPlaylistOfAnEndedAndDeletedChannel(t *testing.T) 
 
 func TestEdgeThatStartsAfterADeletionServesTheFinalPlaylist(t *testing.T) {
 	t.Parallel()
-	checkFinalPlaylists(t, true, func(cluster *launcher.Cluster) {
+	checkFinalPlaylists(t, true, func(t *testing.T, cluster *launcher.Cluster) {
 		cluster.FindNode("edge-2").Kill()
 		harness.RunChannelCommand(t, cluster, "delete", "shop")
 		harness.StartAndWaitUntilHealthy(t, cluster.FindNode("edge-2"))
@@ -247,7 +247,14 @@ func TestEdgeThatStartsAfterADeletionServesTheFinalPlaylist(t *testing.T) {
 }
 
 // checkFinalPlaylists compares the answers of an edge that had a viewer with those of edge-2, which had none, after deleteChannel.
-func checkFinalPlaylists(t *testing.T, hasKeys bool, deleteChannel func(*launcher.Cluster)) {
+// edge-2 is asked either at once, or once the other has the final playlist, by when it can no longer load the window.
+func checkFinalPlaylists(t *testing.T, hasKeys bool, deleteChannel func(*testing.T, *launcher.Cluster)) {
+	for name, isIdleEdgeFirst := range map[string]bool{"at once": true, "later": false} {
+		t.Run(name, func(t *testing.T) { compareFinalPlaylists(t, hasKeys, isIdleEdgeFirst, deleteChannel) })
+	}
+}
+
+func compareFinalPlaylists(t *testing.T, hasKeys, isIdleEdgeFirst bool, deleteChannel func(*testing.T, *launcher.Cluster)) {
 	cluster := startClusterWithKeys(t, func(string) bool { return hasKeys })
 	harness.StartHost(t, cluster, "shop")
 	if hasKeys {
@@ -256,16 +263,32 @@ func checkFinalPlaylists(t *testing.T, hasKeys bool, deleteChannel func(*launche
 	const basePath = "/live/shop/"
 	watchedURL, idleURL := cluster.FindNode("edge-1").URL+basePath, cluster.FindNode("edge-2").URL+basePath
 	harness.WaitForAnswer(t, watchedURL+"240p.m3u8", http.StatusOK, "")
-	deleteChannel(cluster)
+	deleteChannel(t, cluster)
+	// Only a 503 is repeated: any other error ends a player.
+	fetchPlaylist := func(baseURL string) (body string) {
+		var statusCode int
+		harness.WaitUntil(t, baseURL+" answers", func() bool {
+			statusCode, body = harness.FetchURL(t, baseURL+"240p.m3u8")
+			return statusCode != http.StatusServiceUnavailable
+		})
+		require.Equal(t, http.StatusOK, statusCode, "%s: %s", baseURL, body)
+		return body
+	}
 	waitForFinalPlaylist := func(baseURL string) (body string) {
 		harness.WaitUntil(t, baseURL+" has the final playlist", func() bool {
-			_, body = harness.FetchURL(t, baseURL+"240p.m3u8")
+			body = fetchPlaylist(baseURL) // An edge may serve the earlier playlist until it learns of the deletion.
 			return strings.Contains(body, "#EXT-X-ENDLIST") && strings.Count(body, "#EXTINF") == 1 && strings.Contains(body, "#EXT-X-GAP")
 		})
 		return body
 	}
-	expected := waitForFinalPlaylist(watchedURL)
-	require.Equal(t, expected, waitForFinalPlaylist(idleURL))
+	var expected string
+	if isIdleEdgeFirst {
+		expected = waitForFinalPlaylist(idleURL)
+		require.Equal(t, expected, waitForFinalPlaylist(watchedURL))
+	} else {
+		expected = waitForFinalPlaylist(watchedURL)
+		require.Equal(t, expected, fetchPlaylist(idleURL))
+	}
 	_, initName, _ := strings.Cut(expected, `#EXT-X-MAP:URI="`)
 	initName, _, _ = strings.Cut(initName, `"`)
 	assertStatus(t, idleURL+initName, http.StatusOK)

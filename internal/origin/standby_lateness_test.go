@@ -43,8 +43,14 @@ func requirePrimaryStaysOnAir(t *testing.T, getQueueDelay func(time.Duration) ti
 		channel, startTime := startCluster(t).createChannel(t), time.Now()
 		primary := channel.startHostWithQueue(false, startTime, getQueueDelay)
 		backup := channel.startHostWithQueue(true, time.Now(), func(time.Duration) time.Duration { return 0 })
-		time.Sleep(45 * time.Second)
+		const showDuration = 45 * time.Second
+		time.Sleep(showDuration)
 		require.Equal(t, []uint64{primary.session.ID}, channel.listPublishedSessions(), message)
+		// listPublishedSessions has required consecutive frames, so these bounds extend its result to the whole show.
+		frames := channel.listFrames()
+		require.Zero(t, frames[0].Index, "the show lacks its first frames")
+		require.WithinDuration(t, time.Now().Add(-media.AssumedSourceDelay-getQueueDelay(showDuration)), frames[len(frames)-1].CaptureTime, 2*media.PartTarget,
+			"the show lacks its last frames")
 		require.False(t, primary.Statistics().IsStandby, message)
 		require.True(t, backup.Statistics().IsStandby, message)
 	})
