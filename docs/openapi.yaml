@@ -977,6 +977,7 @@ components:
           additionalProperties: { type: array, items: { type: string } }
         revoked_certificates: { type: array, items: { $ref: "#/components/schemas/RevokedCertificate" } }
         history_id: { type: string, description: "Identifies the etcd cluster, until a recovery" }
+        fingerprint_secret: { type: string, description: "Identifies stream keys in the archive" }
         revision: { type: integer, description: "That of etcd, after which a recovery takes the restrictions from the archive" }
         node_roles:
           type: object

@@ -208,6 +208,12 @@ func (c *accessShardCopier) updateShard(ctx context.Context) error {
 
 func (c *accessShardCopier) copyChannels(ctx context.Context, shard *archive.AccessShard, channels map[uint64]channelEntry, deletions map[uint64]deletedEntry) (isChanged bool, err error) {
 	states, now := map[uint64]metadata.AccessState{}, c.GetEarliestTime()
+	// The read follows the confirmation of the channels, so it finds the secret of each backup that precedes their states.
+	readSecret := sync.OnceValue(func() metadata.FingerprintSecret {
+		// An error must not keep a restriction from the store. KeyTimes then identifies the keys.
+		secret, _ := c.Channels.ReadFingerprintSecret(ctx)
+		return secret
+	})
 	for id, entry := range channels {
 		state := entry.Value.DescribeAccess()
 		state.Revision, state.Name = entry.Revision, entry.Key
@@ -220,7 +226,7 @@ func (c *accessShardCopier) copyChannels(ctx context.Context, shard *archive.Acc
 	}
 	for id, deletion := range deletions {
 		if !channels[id].Exists() {
-			if states[id], err = c.describeDeletion(ctx, id, deletion, shard.Channels[id]); err != nil {
+			if states[id], err = c.describeDeletion(ctx, id, deletion, shard.Channels[id], readSecret); err != nil {
 				return false, err
 			}
 		}
@@ -231,6 +237,9 @@ func (c *accessShardCopier) copyChannels(ctx context.Context, shard *archive.Acc
 		c.mutex.Unlock()
 		// An equal state is stored again with its revision, because a backup may have one that lay between the two.
 		if state.SetRevokedViewers(viewers); !shard.Channels[id].IsSameVersion(state) {
+			if entry := channels[id]; entry.Exists() {
+				state.KeyFingerprints = readSecret().ComputeKeyFingerprints(entry.Value)
+			}
 			shard.Channels[id], isChanged = state, true
 		}
 	}
@@ -244,7 +253,9 @@ func (c *accessShardCopier) copyChannels(ctx context.Context, shard *archive.Acc
 }
 
 // describeDeletion returns the state of an ID that no channel has. If etcd has not kept its last one, that is private and without keys.
-func (c *accessShardCopier) describeDeletion(ctx context.Context, id uint64, deletion deletedEntry, stored metadata.AccessState) (state metadata.AccessState, err error) {
+func (c *accessShardCopier) describeDeletion(
+	ctx context.Context, id uint64, deletion deletedEntry, stored metadata.AccessState, readSecret func() metadata.FingerprintSecret,
+) (state metadata.AccessState, err error) {
 	if !deletion.Exists() {
 		if deletion, err = c.Channels.GetDeletedEntry(ctx, id); err != nil {
 			return state, err
@@ -254,6 +265,7 @@ func (c *accessShardCopier) describeDeletion(ctx context.Context, id uint64, del
 	case deletion.Value.HasState() && deletion.Revision >= stored.Revision:
 		state = deletion.Value.Channel.DescribeAccess()
 		state.Revision, state.Name, state.DeletedAt = deletion.Revision, deletion.Value.Name, deletion.Value.DeletedAt
+		state.KeyFingerprints = readSecret().ComputeKeyFingerprints(deletion.Value.Channel)
 		return state, nil
 	case !stored.DeletedAt.IsZero() && deletion.Revision <= stored.Revision:
 		return stored, nil

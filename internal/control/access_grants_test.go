@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -109,6 +110,99 @@ func TestRecoveryKeepsAccessThatWasRevokedAndGrantedAgain(t *testing.T) {
 		require.Len(t, viewers, 1)
 		assert.Equal(t, "bob", viewers[0].ViewerID)
 	})
+}
+
+// earlierKeyTime has only seconds, like the time of a key that an earlier release has created.
+var earlierKeyTime = time.Unix(1_700_000_000, 0).UTC()
+
+func (f *fixture) setKeyTimes(t *testing.T, keyTime time.Time, names ...string) {
+	for _, name := range names {
+		_, err := f.Channels.Update(t.Context(), name, func(entry channelEntry) (metadata.Channel, error) {
+			entry.Value.StreamKeys = []metadata.StreamKey{{SHA256: entry.Value.StreamKeys[0].SHA256, CreatedAt: keyTime}}
+			return entry.Value, nil
+		})
+		require.NoError(t, err)
+	}
+}
+
+// replaceKeys makes each of secrets in turn the channel's only key. An empty secret stands for a generated one.
+func (f *fixture) replaceKeys(t *testing.T, name string, secrets ...string) {
+	for _, secret := range secrets {
+		_, err := f.client.CreateKey(t.Context(), name, admin.CreateKeyRequest{StreamKey: secret, RevokesOthers: true})
+		require.NoError(t, err)
+	}
+}
+
+func TestRecoveryKeepsExactlyTheValidKeysAfterManyRevocations(t *testing.T) {
+	t.Parallel()
+	for name, keyTime := range map[string]time.Time{"times with nanoseconds": earlierKeyTime.Add(time.Nanosecond), "times with seconds": earlierKeyTime} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunTest(t, func(t *testing.T) {
+				store, ctx := archivetest.NewMemoryStore(), t.Context()
+				original := startLoggingFixture(t, store)
+				names := []string{"added", "deleted", "revoked", "revoked-again", "moved", "labeled"}
+				keys, _ := original.provisionPublicChannels(t, names...)
+				original.setKeyTimes(t, keyTime, names...)
+				_, backup := original.provisionPublicChannels(t)
+				original.replaceKeys(t, "revoked", "")
+				original.setKeyTimes(t, keyTime, "revoked")
+				time.Sleep(time.Second)
+				for _, name := range []string{"added", "deleted", "revoked-again"} {
+					original.replaceKeys(t, name, "", "", "", "", "", keys[name].StreamKey)
+				}
+				time.Sleep(time.Second)
+				original.replaceKeys(t, "revoked-again", "")
+				original.replaceKeys(t, "moved", keys["added"].StreamKey)
+				original.setAccess(t, "labeled", true, false)
+				require.NoError(t, original.client.DeleteChannel(ctx, "deleted"))
+
+				recovered := startLoggingFixture(t, store)
+				assert.Equal(t, []string{"moved", "revoked", "revoked-again"}, recovered.restoreCompletely(t, backup).RestrictedNames)
+				for name, isValid := range map[string]bool{"added": true, "deleted": true, "labeled": true, "revoked": false, "revoked-again": false, "moved": false} {
+					assert.Equal(t, isValid, recovered.readChannel(t, name).AcceptsStreamKey(keys[name].StreamKey), name)
+				}
+				shards, err := original.Archive.ReadAccessShards(ctx, 0, metadata.ParseHistoryTime(recovered.Channels.GetHistoryID()))
+				require.NoError(t, err)
+				stored, err := json.Marshal(shards)
+				require.NoError(t, err)
+				assert.NotContains(t, string(stored), backup.FingerprintSecret)
+				assert.NotContains(t, string(stored), keys["added"].KeyID)
+			})
+		})
+	}
+}
+
+func TestRecoveryWithAnotherFingerprintSecretIdentifiesKeysByTime(t *testing.T) {
+	t.Parallel()
+	for _, secret := range []metadata.FingerprintSecret{"", "other"} {
+		memnet.RunTest(t, func(t *testing.T) {
+			store := archivetest.NewMemoryStore()
+			original := startLoggingFixture(t, store)
+			keys, backup := original.provisionPublicChannels(t, "added", "revoked")
+			time.Sleep(time.Second)
+			original.replaceKeys(t, "added", "", keys["added"].StreamKey)
+			original.replaceKeys(t, "revoked", "")
+			backup.FingerprintSecret = secret
+			assert.Equal(t, []string{"revoked"}, startLoggingFixture(t, store).restoreCompletely(t, backup).RestrictedNames)
+		})
+	}
+}
+
+func TestKnownIssueRecoveryFromAnEarlierBackupDropsAKeyThatWasAddedAgain(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		store := archivetest.NewMemoryStore()
+		original := startLoggingFixture(t, store)
+		keys, _ := original.provisionPublicChannels(t, "shop")
+		original.setKeyTimes(t, earlierKeyTime, "shop")
+		_, backup := original.provisionPublicChannels(t)
+		original.replaceKeys(t, "shop", "", keys["shop"].StreamKey)
+		backup.FingerprintSecret, backup.Revision = "", 0
+		recovered := startLoggingFixture(t, store)
+		recovered.restoreCompletely(t, backup)
+		require.Empty(t, recovered.readChannel(t, "shop").StreamKeys, "HANG-609 has disappeared")
+	})
+	t.Skip("expected failure of HANG-609: the recovery has dropped a valid key")
 }
 
 func TestMistakenRestorePassesOnOnlyItsOwnRestrictions(t *testing.T) {

@@ -39,11 +39,12 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	if err := a.Channels.CheckPopulated(request.Context()); err != nil {
 		return admin.Backup{}, err // An empty backup could replace the one that the cluster waits for.
 	}
+	secret := a.prepareFingerprintSecret(request.Context())
 	entries, revision, err := a.Channels.ListAtRevision(request.Context(), 0)
 	if err != nil {
 		return admin.Backup{}, err
 	}
-	backup := admin.Backup{Version: backupVersion, Revision: revision, Channels: make(map[string]metadata.Channel, len(entries))}
+	backup := admin.Backup{Version: backupVersion, Revision: revision, FingerprintSecret: secret, Channels: make(map[string]metadata.Channel, len(entries))}
 	for _, entry := range entries {
 		entry.Value.Origin, entry.Value.RevokedKeys = nil, nil
 		backup.Channels[entry.Key] = entry.Value

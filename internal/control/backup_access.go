@@ -12,6 +12,25 @@ import (
 	"vaselka/internal/media"
 )
 
+// fingerprintSecretTimeout bounds the delay of a backup by an etcd that is slow to write.
+const fingerprintSecretTimeout = 2 * time.Second
+
+// prepareFingerprintSecret must precede the read of a backup's channels, so that every later state has fingerprints. It returns ""
+// after an error, because a backup must also succeed while etcd refuses writes. A recovery then identifies keys by their times.
+func (a *API) prepareFingerprintSecret(ctx context.Context) metadata.FingerprintSecret {
+	if a.Archive == nil {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, fingerprintSecretTimeout)
+	defer cancel()
+	secret, err := a.Channels.ReadOrCreateFingerprintSecret(ctx)
+	if err != nil {
+		a.Logger.Warn("the backup lacks fingerprint_secret, so a recovery may drop a stream key that is revoked and added again", "error", err)
+		return ""
+	}
+	return secret
+}
+
 // readLaterAccess returns the shards of backup's etcd and of each later one that is lost. With an error, it returns those that it has read.
 func (a *API) readLaterAccess(ctx context.Context, backup admin.Backup) ([]archive.AccessShard, error) {
 	historyID := a.Channels.GetHistoryID()
@@ -39,6 +58,7 @@ func selectLaterStates(backup admin.Backup, shards []archive.AccessShard) map[ui
 			if state.Revision > afterRevision {
 				if isOfBackup {
 					state.IsRestored = false // The backup's own history has had all of its keys.
+					state.SetFingerprintSecret(backup.FingerprintSecret)
 				} else {
 					state = state.DropInherited(backup.CreatedAt)
 				}

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// AccessState says who may use a channel. It has no secret, and nothing that derives from one which is still valid.
+// AccessState says who may use a channel. It has no secret, and nothing against which a guess of a valid one can be tested.
 type AccessState struct {
 	// Revision is that of etcd at which the state was written.
 	Revision int64 `json:"revision"`
@@ -21,6 +21,10 @@ type AccessState struct {
 	IsPublic    bool      `json:"public,omitempty"`
 	// KeyTimes identifies the valid stream keys by StreamKey.CreatedAt, in Unix nanoseconds.
 	KeyTimes []int64 `json:"key_times,omitempty"`
+	// KeyFingerprints is nil if the history had no FingerprintSecret, or if that could not be read.
+	KeyFingerprints *KeyFingerprints `json:"key_fingerprints,omitempty"`
+	// fingerprintSecret is empty unless SetFingerprintSecret has received that of KeyFingerprints.
+	fingerprintSecret FingerprintSecret
 	// IsRestored reports that the channel has a BackupOrigin, so it may lack another history's key without having revoked it.
 	IsRestored bool `json:"restored,omitempty"`
 	// RevokedKeyHashes are those of BackupOrigin.KeyHashes that the channel no longer has.
@@ -32,7 +36,7 @@ type AccessState struct {
 	InheritedViewerCount uint                  `json:"inherited_viewer_count,omitempty"`
 }
 
-// DescribeAccess returns the state of a channel that exists, without Revision, Name and RevokedViewers.
+// DescribeAccess returns the state of a channel that exists, without Revision, Name, KeyFingerprints and RevokedViewers.
 func (c Channel) DescribeAccess() AccessState {
 	state := AccessState{
 		IsSuspended: c.Settings.IsSuspended, IsPublic: c.Settings.IsPublic, IsRestored: c.Origin != nil, NameReleaseSeconds: c.NameReleaseSeconds,
@@ -84,7 +88,7 @@ func (s AccessState) DropInherited(backupTime time.Time) AccessState {
 // maxRevokedKeyCount limits Channel.RevokedKeys.
 const maxRevokedKeyCount = 4
 
-// SetStreamKeys replaces the keys. One of RevokedKeys gets its CreatedAt back, so that a recovery does not take it for revoked.
+// SetStreamKeys replaces the keys. One of RevokedKeys gets its CreatedAt back, so that a recovery without a FingerprintSecret does not take it for revoked.
 func (c *Channel) SetStreamKeys(keys []StreamKey) {
 	// An earlier release's time has only seconds, so it could make another key of that second valid again.
 	revoked := slices.DeleteFunc(slices.Concat(c.RevokedKeys, c.StreamKeys), func(key StreamKey) bool { return key.CreatedAt.Nanosecond() == 0 })
@@ -119,15 +123,19 @@ func applyRestrictions(channel Channel, backupKeys []StreamKey, states []AccessS
 	for _, state := range states {
 		channel.Settings.IsSuspended = channel.Settings.IsSuspended || state.IsSuspended || !state.DeletedAt.IsZero()
 		channel.Settings.IsPublic = channel.Settings.IsPublic && state.IsPublic
-		channel.StreamKeys = slices.DeleteFunc(slices.Clone(channel.StreamKeys), func(key StreamKey) bool { return state.hasRevoked(key, backupKeys) })
+		channel.StreamKeys = slices.DeleteFunc(slices.Clone(channel.StreamKeys), func(key StreamKey) bool { return state.hasRevoked(channel.ID, key, backupKeys) })
 	}
 	return channel
 }
 
-// hasRevoked treats the keys with one time together. Earlier releases stored only its seconds.
-func (s AccessState) hasRevoked(key StreamKey, backupKeys []StreamKey) bool {
+// hasRevoked treats the keys with one time together, unless it has fingerprints. Earlier releases stored only its seconds.
+func (s AccessState) hasRevoked(channelID uint64, key StreamKey, backupKeys []StreamKey) bool {
 	if s.IsRestored {
 		return slices.Contains(s.RevokedKeyHashes, key.SHA256)
+	}
+	if s.fingerprintSecret != "" {
+		return slices.ContainsFunc(backupKeys, func(other StreamKey) bool { return other.SHA256 == key.SHA256 }) &&
+			!slices.Contains(s.KeyFingerprints.Values, s.fingerprintSecret.computeFingerprint(channelID, key))
 	}
 	missingCount := 0
 	for _, other := range backupKeys {

@@ -220,6 +220,8 @@ type Backup struct {
 	HistoryID string `json:"history_id,omitempty"`
 	// Revision is that of etcd at which the channels and the admin tokens were read.
 	Revision int64 `json:"revision,omitempty"`
+	// FingerprintSecret lets a recovery recognize the stream keys in the archive's copy of access.
+	FingerprintSecret metadata.FingerprintSecret `json:"fingerprint_secret,omitempty"`
 	// NodeRoles has, by name, the control nodes, for which revocations of admin tokens wait. After a recovery they are down until they register.
 	NodeRoles map[string]topology.Role `json:"node_roles,omitempty"`
 }
