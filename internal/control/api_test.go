@@ -52,7 +52,11 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, CueClient: origin.NewCueClient(wire.Dialer{}), etcd: metadatatest.StartEtcdInMemory(t), reports: map[string]*status.Report{}}
+	return newFixtureWithEtcd(t, metadatatest.StartEtcdInMemory(t))
+}
+
+func newFixtureWithEtcd(t *testing.T, server *metadatatest.Etcd) *fixture {
+	f := &fixture{t: t, CueClient: origin.NewCueClient(wire.Dialer{}), etcd: server, reports: map[string]*status.Report{}}
 	etcd := f.etcd.NewClient(t)
 	f.API = NewAPI(Config{
 		AdminToken: testToken, ScopedTokens: NewScopedTokens(etcd), Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),

@@ -2,12 +2,16 @@ package origin_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
+	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/memnet"
 )
 
@@ -59,4 +63,41 @@ func TestKnownIssueForgottenBackupJoinsTheNextShow(t *testing.T) {
 		reconnected.waitUntilStandingBy()
 	})
 	t.Skip("expected failure of MEDIA-602: the backup of the previous show stands by")
+}
+
+func TestKnownIssueRepeatedBidWithoutASequenceLowersThePrice(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		channel, nodes := startAuction(t)
+		for _, price := range []int{1, 2, 1} { // The backend has lost the first response.
+			require.Equal(t, http.StatusOK, nodes[0].sendBid(price))
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, [][]int{{1, 2, 1}}, channel.listPrices(), "if the repetition has no effect, make this test assert that")
+	})
+	t.Skip("expected failure of STATE-601: the price is 1, expected 2")
+}
+
+func TestKnownIssueExpiryOfACueHasLaterLabels(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		channel, _ := startEndingLot(t)
+		setSeller := func(seller string) {
+			channel.update(func(value *metadata.Channel) { value.Settings.Labels = metadata.Labels{"seller": seller} })
+		}
+		setSeller("first")
+		time.Sleep(time.Second) // The lot ends after 200 ms.
+		setSeller("second")
+		time.Sleep(3 * time.Second)
+		batches, err := metadata.NewTable[replication.EventBatch](channel.cluster.states.GetClient(), replication.OutboxTableName).List(t.Context())
+		require.NoError(t, err)
+		index := slices.IndexFunc(batches, func(batch metadata.Entry[replication.EventBatch]) bool {
+			return slices.ContainsFunc(batch.Value.Events, func(event media.Event) bool { return event.Cue.EndReason == media.CueExpired })
+		})
+		require.NotEqual(t, -1, index)
+		labels, _, err := channel.cluster.channels.ReadLabelsAtRevision(t.Context(), channel.name, batches[index].Value.ChannelID, batches[index].Revision)
+		require.NoError(t, err)
+		require.Equal(t, "second", labels["seller"], "if the event has the first seller, make this test assert that")
+	})
+	t.Skip("expected failure of STATE-603: cue.ended has labels that were set after the cue's end")
 }

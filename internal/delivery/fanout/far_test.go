@@ -420,3 +420,17 @@ func TestTrialDoesNotPassWhileNothingIsPushed(t *testing.T) {
 	state.updateShedding(s.now + 2*trialDuration)
 	require.True(t, state.getShedRungs().Contains(1))
 }
+
+func TestKnownIssueLowestRungThatDoesNotFitIsNeverShed(t *testing.T) {
+	s := startFarNodes(t, 1, 1, 1, 150*time.Millisecond)
+	edge := s.nodes["edge-000"]
+	state := edge.watchChannel()
+	s.runFor(2 * time.Second)
+	lane := selectLane(lowestRung, true)
+	edge.laneSendDurations[lane] = 2 * media.PartTarget
+	s.runFor(10 * time.Second)
+	require.False(t, state.getShedRungs().Contains(0), "if the lowest rung is shed, make this test assert that")
+	backlog := state.route.parent.link.(*simulatedConnection).lastArrivalAt[1][lane] - s.now
+	require.Greater(t, backlog, 6*time.Second, "if the backlog is bounded like that of an upper rung, make this test assert that")
+	t.Skipf("expected failure of HANG-610: the lane of all lowest rungs has a backlog of %v", backlog)
+}

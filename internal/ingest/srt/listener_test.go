@@ -200,3 +200,17 @@ func FuzzListener(f *testing.F) {
 		}
 	})
 }
+
+func TestKnownIssueEncryptedCallerSendsItsStreamKeyInCleartext(t *testing.T) {
+	t.Parallel()
+	caller, conn, err := connect(t, testPassphrase, func(conn *Conn) {
+		// The listener has the whole handshake, and no passphrase yet.
+		assert.Equal(t, "key", conn.StreamID(), "if reading the key needs the passphrase, make this test assert that")
+		assert.NoError(t, conn.Accept(testPassphrase, chargeNothing))
+	})
+	require.NoError(t, err)
+	require.NoError(t, caller.Close())
+	_, _, err = conn.ReadPayload()
+	require.ErrorIs(t, err, io.EOF)
+	t.Skip("expected failure of SECURITY-608: the stream ID is readable without the passphrase")
+}

@@ -79,3 +79,12 @@ func TestEachRuleOfARecordingReportsItsViolation(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueRecoveryExcusesAnUnmarkedLossWithinARecording(t *testing.T) {
+	f := newFixture(4 * partsPerSegment)
+	_, segments := addRecording(f)
+	segments[1].Parts = segments[1].Parts[:4] // The later segments are recorded.
+	f.addFault(getPartTime(21), getPartTime(22), history.Fault{DeletesAllChannels: true})
+	require.Empty(t, f.check().Promises[P6].ViolationCounts, "if the checker reports the part, make this test assert that")
+	t.Skipf("expected failure of CHECK-601: P6 holds, expected %q", ruleUnrecordedPart.name)
+}
