@@ -205,6 +205,51 @@ func TestKnownIssueRecoveryFromAnEarlierBackupDropsAKeyThatWasAddedAgain(t *test
 	t.Skip("expected failure of HANG-609: the recovery has dropped a valid key")
 }
 
+func TestRestoreOfADeletedChannelKeepsItsReadmissions(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isRecovered, usesNewerBackup bool
+		expectedViewerIDs            []string
+	}{
+		"a backup of this history":      {false, false, []string{"bob", "eve"}},
+		"the backup of the recovery":    {true, false, []string{"bob"}},
+		"a newer backup of the history": {true, true, []string{"ann", "bob", "eve"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunTest(t, func(t *testing.T) {
+				f, ctx := newFixture(t), t.Context()
+				keys, _ := f.provisionPublicChannels(t, "shop")
+				id := keys["shop"].ChannelID
+				revokeAndBackUp := func(viewerIDs ...string) admin.Backup {
+					require.NoError(t, f.Channels.RevokeViewers(ctx, "shop", id, viewerIDs, time.Now().Add(time.Hour)))
+					_, backup := f.provisionPublicChannels(t)
+					return backup
+				}
+				backup, newerBackup := revokeAndBackUp("ann", "bob"), revokeAndBackUp("eve")
+				if test.isRecovered {
+					f = newFixture(t)
+					f.restoreCompletely(t, backup)
+				}
+				require.NoError(t, f.Channels.ReadmitViewer(ctx, "shop", id, "ann"))
+				require.NoError(t, f.client.DeleteChannel(ctx, "shop"))
+				require.NoError(t, f.Channels.WaitUntilConfirmed(ctx))
+				if test.usesNewerBackup {
+					backup = newerBackup
+				}
+				require.Equal(t, 1, f.restoreCompletely(t, backup).RestoredCount)
+				viewers, err := f.Channels.ListRevokedViewers(ctx, id)
+				require.NoError(t, err)
+				var viewerIDs []string
+				for _, viewer := range viewers {
+					viewerIDs = append(viewerIDs, viewer.ViewerID)
+				}
+				assert.Equal(t, test.expectedViewerIDs, viewerIDs)
+				assert.NotZero(t, f.readChannel(t, "shop").RevocationID)
+			})
+		})
+	}
+}
+
 func TestMistakenRestorePassesOnOnlyItsOwnRestrictions(t *testing.T) {
 	t.Parallel()
 	memnet.RunTest(t, func(t *testing.T) {
