@@ -10,7 +10,7 @@ A control node reads a shard, has etcd confirm its cache, and swaps the shard if
 
 A restore lists the objects, reads them at once, and applies the restrictions of each state that follows its backup. If it cannot read them, it marks the channels that it creates, and its repetition restricts those and clears the mark, [unless access has been granted since](bugs/hang-609-recovery-undoes-grants.md).
 
-- **A key is identified by its creation time,** which now has nanoseconds, because edges can read the store and a chosen key's hash permits a dictionary search. Adding a key again keeps its time, [also after its revocation](bugs/hang-609-recovery-undoes-grants.md).
+- **A key is identified by [a keyed hash](bugs/hang-609-key-that-was-added-again.md), or else by its creation time,** which now has nanoseconds, because edges can read the store and a chosen key's plain hash permits a dictionary search. Adding a key again keeps its time, [also after its revocation](bugs/hang-609-recovery-undoes-grants.md).
 - **A restored channel lists its revoked keys instead.** Otherwise the restore of an older backup by mistake would revoke the newer backup's keys (`TestRecoveryKeepsEveryKeyThatWasNotRevoked`).
 - **A deleted channel stays for 7 days,** as in etcd, or without a limit if it is suspended. After that, a backup's channel returns suspended, private and without keys (`TestForgottenDeletionReturnsAChannelWithoutAccess`).
 - **A wrong guess:** the first version wrote only a state that differed. A channel that went from private to public and back in an outage kept its old revision, so a backup from in between made it public. Every write of a channel is now copied.
@@ -30,6 +30,6 @@ A restore lists the objects, reads them at once, and applies the restrictions of
 - Each write of a channel costs each control node one read of its shard, and usually one swap. At 20,000 shows a day a shard has about 300 kB (calculated). A shard pauses for four times its last update, at most 1 s, so bursts share writes.
 - A control node's start reads 64 objects and lists etcd's deleted channels.
 - The restrictions of all lost histories are added up, since a later one may never have known of an earlier one's. So a second recovery from one backup applies again what was lifted after the first, and names those channels.
-- A control node of the previous release gives a key that is added again a new time, so a recovery from an earlier backup drops it. Its times have only seconds: keys of one second are dropped together,
+- A control node of the previous release gives a key that is added again a new time, so a recovery from that release's backup drops it. Its times have only seconds: keys of one second are dropped together,
   and a key that it creates, backs up and replaces within one second is kept.
 - The objects of earlier histories are not reclaimed.

@@ -133,7 +133,8 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | HANG-608 | Silent cluster | [No fix](bugs/hang-608-silent-cluster-disconnects-hosts.md) without an ingest node in another zone. The one refusal has no log. | Argument |
 | HANG-609 | Another authority | [No fix](bugs/hang-609-restore-revokes-another-authority.md): that backup names none. | Argument |
 | HANG-609 | Rollback | [Trust in one wall clock](bugs/hang-609-recovery-undoes-grants.md#what-remains), which could lift a takedown. | Argument |
-| HANG-609 | Dropped key | Not analyzed. [The copy identifies a key by its time](bugs/hang-609-recovery-undoes-grants.md). | None |
+| HANG-609 | Dropped key | [A secret in that backup](bugs/hang-609-key-that-was-added-again.md#what-remains), or hashes of valid keys where edges can read them. | Argument |
+| HANG-609 | Mistaken restore | [A record outside the channel's value](bugs/hang-609-recovery-undoes-grants.md#what-remains), which could lift a takedown that the fifth release repeats. | Argument |
 | HANG-609 | Own tokens | [No fix](bugs/security-601-token-without-a-channel-id.md): they equal the other channel's. A warning is not analyzed. | Argument |
 | PROMISE-604 | Stall ratio | [A lower lowest rung](bugs/promise-2-stall-ratio.md). Two searches of the player's settings failed. | Attempt |
 | PROMISE-604 | Fairness | A signal that tells a shared queue from a dip. [Six designs](player-crowd.md) missed the goal on most links. | Attempt |
@@ -163,14 +164,11 @@ Independent tests of the last fixes saw these, and did not repeat or trace them.
 
 | Lead | Evidence |
 |---|---|
-| A recovery revoked one viewer whom neither the newer backup nor the last state had revoked. | 1 of 33 runs with the fifth release in the cluster and a mistaken restore. That run had no diagnostics. |
 | Chromium's own client got `DEMUXER_ERROR_COULD_NOT_PARSE` at a seek in a repaired growing replay. | 4 of 5 runs on d8a342b5, and 0 of 2 on ecf6602c. With only such clients, 0 of 12 on 5dc8b727 and on ecf6602c, where one stayed at 0. |
 | After a transcoder's restart, 2 s of silence had its discontinuity one keyframe late. | Once, on saturated cores |
 | A restarted control node needed 48 s to become ready. | Once, on saturated cores |
 | A recording has 12 s that a cut-off writer had stored and no edge had listed, beside gaps of the same dates. | Once. Its usage was not compared. |
 | An edge that had been cut off for 35 s answered 503 until 5.3 s after the partition's end, against a target of 4. | Once, on busy cores |
 | Listed parts got timeouts or 503. | 20 requests of one run, whose recorder was late for over half of the time. An earlier run had 139. |
-| An edge served a final playlist 89 to 101 s after its channel's deletion, where [51 s](bugs/state-607-idle-edge-lacks-a-final-playlist.md) are expected. | The only control node had restarted every 10 s. |
-| Three tests may be too weak. | By reading: `TestIdleEdgeServesTheFinalPlaylistOfADeletedChannel` polls, so a first 404 passes. `requirePrimaryStaysOnAir` reads only the last window. The checker's `trimCaptionBackground` does not bound the gaps that it drops. |
 
 Those tests ran no wrong wall clocks, and judged no time target in their random faults.

@@ -45,5 +45,7 @@ The tests are `TestMistakenRestorePassesOnOnlyItsOwnRestrictions` and `TestRecov
   Comparing that with the copy's time was rejected: a clock that was ahead would then lift a takedown silently, whereas now the restore restricts too much, and names those channels.
 - A channel that the operator deletes in the mistaken history returns suspended.
 - After an incomplete restore, one readmission spares all of its channel's later revoked viewers. The restore names that channel.
-- Keys with the fifth release's times, and keys that four later revocations have displaced, are still dropped.
+- A write of a channel by the fifth release drops its `BackupOrigin`, so the restrictions of a mistaken restore count as that history's own, and a recovery from the newer backup applies them and drops the newer keys
+  (`TestKnownIssueEarlierReleaseMakesAMistakenRestoresRestrictionsItsOwn`). An independent test showed it with one change of labels. A record in a key of its own would survive that write, but could not tell it from a repeated takedown.
+- Keys are now [identified by a keyed hash](hang-609-key-that-was-added-again.md), and their times matter only with a backup that lacks its secret.
 - Each revocation or readmission copies all of its channel's revoked viewers. With 9,000, 50 revocations take 1.47 s of CPU time. They took 3.32 s when the list was read from etcd, and 0.63 s on another day before the copy (one run each).

@@ -40,5 +40,8 @@ That fix left both, and a check of clients' records kept failing on them.
 **Cost.** Each end writes its init sections to `logs/` and `broadcasts/`, whose watchers receive them. Each deletion is two more events for every router and edge.
 An edge that starts after the deletion serves the final playlist for its own 17 s, so until up to 51 s after it.
 
+That bound needs a control node that runs for 17 s, because the reclaimer measures a key's age between two of its own rounds. With the only one killed every 10 s, an edge that started 83 s after the deletion served the final playlist
+from 86 to 98 s. Without the kills it answered 403 (one run each). That playlist has no media or cue, and keeps the last access rule, so no promise is broken. Reclaiming by a stored time was rejected: one wrong clock would end the promised 17 s early.
+
 **What remains.** A writer of the fifth release appends an end without init sections, and its control nodes write no last entry. An end also lacks them if a host with another format has connected, and has no part yet.
 An idle edge answers 404 then, and one that has missed a deletion by such a control node answers as for any unknown name.
