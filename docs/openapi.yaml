@@ -928,13 +928,14 @@ components:
               name_release_seconds: { type: integer, description: The Unix time at which another channel of this name was last deleted }
               broadcast_labels:
                 type: array
-                description: The first labels of the last 3 broadcasts during or after which the labels changed
+                description: The first labels of the last 3 to 64 broadcasts during or after which the labels changed
                 items:
                   type: object
                   properties:
                     id: { type: string }
                     labels: { type: object, additionalProperties: { type: string } }
                     sequence: { type: integer, description: A media sequence number above those of earlier broadcasts }
+                    replacement_seconds: { type: integer, description: The Unix time of the change }
               retention_revisions:
                 type: object
                 description: The number of changes of each of these settings, by which a restore recognizes later ones in the archive

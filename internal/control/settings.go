@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"net/http"
+	"time"
 
 	"vaselka/internal/archive"
 	"vaselka/internal/cluster/metadata"
@@ -55,7 +56,7 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 				return entry.Value, err
 			}
 			// Between broadcasts, the limit is the last number that was used.
-			entry.Value.ReplaceLabels(*patch.Labels, state.Value.BroadcastID(), cmp.Or(state.Value.FirstSequence, state.Value.SequenceLimit))
+			entry.Value.ReplaceLabels(*patch.Labels, state.Value.BroadcastID(), cmp.Or(state.Value.FirstSequence, state.Value.SequenceLimit), time.Now())
 		}
 		if err := settings.Validate(); err != nil {
 			return entry.Value, newError(http.StatusBadRequest, "%v", err)

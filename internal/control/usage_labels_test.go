@@ -102,7 +102,8 @@ func TestChangeOfLabelsKeepsThoseOfTheLatestBroadcast(t *testing.T) {
 		for id := range media.TimelineID(10) {
 			channel = setSeller(id.String(), 3+id)
 		}
-		assert.Len(t, channel.BroadcastLabels, 3)
+		assert.Equal(t, "first", channel.SelectLabels(1, 0)["seller"])
+		assert.Len(t, channel.BroadcastLabels, 12)
 	})
 }
 

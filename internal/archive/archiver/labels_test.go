@@ -1,6 +1,9 @@
 package archiver
 
 import (
+	"fmt"
+	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,11 +75,36 @@ func TestArchiveKeepsTheLastLabelsOfARecordedChannel(t *testing.T) {
 	})
 }
 
-func TestKnownIssueUnwrittenBroadcastLosesItsLabelsAfterChangesInThreeLaterOnes(t *testing.T) {
-	channel := metadata.Channel{Settings: metadata.ChannelSettings{Labels: metadata.Labels{"seller": "first"}}}
-	for id := media.TimelineID(1); id <= 4; id++ {
-		channel.ReplaceLabels(metadata.Labels{"seller": "later" + id.String()}, id, 100*uint64(id))
+// relabelChannel returns a channel whose seller was "first" in broadcast 1, and has changed in each of broadcastCount broadcasts.
+func relabelChannel(broadcastCount int, interval time.Duration, extraLabels metadata.Labels) metadata.Channel {
+	channel, now := metadata.Channel{Settings: metadata.ChannelSettings{Labels: metadata.Labels{"seller": "first"}}}, time.Unix(1_800_000_000, 0)
+	for id := media.TimelineID(1); id <= media.TimelineID(broadcastCount); id++ {
+		labels := metadata.Labels{"seller": "later" + id.String()}
+		maps.Copy(labels, extraLabels)
+		channel.ReplaceLabels(labels, id, 100*uint64(id), now)
+		now = now.Add(interval)
 	}
-	require.NotEqual(t, "first", channel.BroadcastLabels.FindLabels(1, 100)["seller"], "if the first labels remain, make this test assert that")
-	t.Skip("expected failure of STATE-603: a channel keeps the replaced labels of three broadcasts")
+	return channel
+}
+
+func TestUnwrittenBroadcastKeepsItsLabelsThroughTheChangesOfADay(t *testing.T) {
+	for broadcastCount, interval := range map[int]time.Duration{3: 1000 * time.Hour, 4: time.Second, 25: time.Hour, 64: time.Second} {
+		require.Equal(t, "first", relabelChannel(broadcastCount, interval, nil).BroadcastLabels.FindLabels(1, 100)["seller"], broadcastCount)
+	}
+}
+
+func TestReplacedLabelsAreBoundedByAgeCountAndSize(t *testing.T) {
+	require.Len(t, relabelChannel(100, 24*time.Hour, nil).BroadcastLabels, 3)
+	require.Len(t, relabelChannel(100, time.Second, nil).BroadcastLabels, 64)
+	largeLabels := metadata.Labels{}
+	for index := range 31 {
+		largeLabels[fmt.Sprintf("%063d", index)] = strings.Repeat("x", 256)
+	}
+	require.Len(t, relabelChannel(100, time.Second, largeLabels).BroadcastLabels, 3)
+}
+
+func TestKnownIssueBroadcastThatIsUnwrittenForADayLosesItsLabels(t *testing.T) {
+	labels := relabelChannel(4, 9*time.Hour, nil).BroadcastLabels.FindLabels(1, 100)
+	require.NotEqual(t, "first", labels["seller"], "if the first labels remain, make this test assert that")
+	t.Skip("expected failure of STATE-603: after a day, a channel keeps the replaced labels of three broadcasts")
 }

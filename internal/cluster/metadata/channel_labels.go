@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"vaselka/internal/media"
 )
@@ -13,8 +14,11 @@ import (
 const (
 	maxLabelCount     = 32
 	maxLabelValueSize = 256
-	// maxLabeledBroadcastCount bounds a channel's size. A spool file has its own copy of the labels within seconds.
-	maxLabeledBroadcastCount = 3
+	// A channel keeps the replaced labels of minLabeledBroadcastCount broadcasts, and further ones for replacedLabelRetention, within bounds
+	// on their count and on their keys' and values' bytes. A spool file has its own copy within seconds, unless its origin fails first.
+	minLabeledBroadcastCount, maxLabeledBroadcastCount = 3, 64
+	maxReplacedLabelSize                               = 24 << 10
+	replacedLabelRetention                             = 24 * time.Hour
 )
 
 var labelKeyPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_./-]{0,62}$`)
@@ -62,6 +66,8 @@ type LabeledBroadcast struct {
 	Labels Labels           `json:"labels"`
 	// Sequence is a media sequence number of the broadcast, or 0. The earlier broadcasts of its stream are below it, and the later ones are not.
 	Sequence uint64 `json:"sequence,omitempty"`
+	// ReplacementSeconds is the Unix time of the change, or 0. It decides only how long the entry is kept.
+	ReplacementSeconds int64 `json:"replacement_seconds,omitempty"`
 }
 
 // BroadcastLabels has the last broadcasts during or after which a channel's labels were replaced, from the oldest.
@@ -69,6 +75,21 @@ type BroadcastLabels []LabeledBroadcast
 
 func (b BroadcastLabels) findIndex(id media.TimelineID) int {
 	return slices.IndexFunc(b, func(broadcast LabeledBroadcast) bool { return broadcast.ID == id })
+}
+
+// selectRetained returns the newest entries that the channel keeps at now.
+func (b BroadcastLabels) selectRetained(now time.Time) BroadcastLabels {
+	size := 0
+	for index, broadcast := range slices.Backward(b) {
+		for key, value := range broadcast.Labels {
+			size += len(key) + len(value)
+		}
+		count, age := len(b)-index, now.Sub(time.Unix(broadcast.ReplacementSeconds, 0))
+		if count > minLabeledBroadcastCount && (count > maxLabeledBroadcastCount || size > maxReplacedLabelSize || age > replacedLabelRetention) {
+			return b[index+1:]
+		}
+	}
+	return b
 }
 
 // FindLabels returns the labels that the first change after a broadcast's start has replaced, or nil. sequence is one of the broadcast's.
@@ -87,10 +108,9 @@ func (b BroadcastLabels) FindLabels(id media.TimelineID, sequence uint64) Labels
 
 // ReplaceLabels keeps the present labels for the channel's latest broadcast and those before it, unless it has earlier ones or latestID is 0.
 // sequence is LabeledBroadcast.Sequence.
-func (c *Channel) ReplaceLabels(labels Labels, latestID media.TimelineID, sequence uint64) {
+func (c *Channel) ReplaceLabels(labels Labels, latestID media.TimelineID, sequence uint64, now time.Time) {
 	if previous := c.Settings.Labels; latestID != 0 && len(previous) > 0 && !maps.Equal(previous, labels) && c.BroadcastLabels.findIndex(latestID) < 0 {
-		kept := c.BroadcastLabels[max(len(c.BroadcastLabels)+1-maxLabeledBroadcastCount, 0):]
-		c.BroadcastLabels = append(slices.Clip(kept), LabeledBroadcast{latestID, previous, sequence})
+		c.BroadcastLabels = append(slices.Clip(c.BroadcastLabels), LabeledBroadcast{latestID, previous, sequence, now.Unix()}).selectRetained(now)
 	}
 	c.Settings.Labels = labels
 }
