@@ -117,6 +117,18 @@ func TestNothingIsRepeatedWithoutGapsWhoseFramesFollow(t *testing.T) {
 			s.runAtSpeed(10*time.Second, 1)
 			s.startSession(s.hostSettings)
 		},
+		"new timeline in an absence": func(s *uplinkSimulator) {
+			s.advanceTo(s.now.Add(15 * time.Second))
+			s.startTimeline(0, 0, true)
+			s.advanceTo(s.now.Add(5 * time.Second))
+			s.startSession(s.hostSettings)
+		},
+		"late host reconnects to a new timeline": func(s *uplinkSimulator) {
+			s.runAtSpeed(15*time.Second, 0)
+			s.runAtSpeed(10*time.Second, 1)
+			s.startTimeline(7*time.Second, 0, false)
+			s.startSession(s.hostSettings)
+		},
 		"clock steps back in an absence": func(s *uplinkSimulator) {
 			s.advanceTo(s.now.Add(15 * time.Second))
 			s.clockOffset = -time.Hour
@@ -133,25 +145,76 @@ func TestNothingIsRepeatedWithoutGapsWhoseFramesFollow(t *testing.T) {
 	}
 }
 
-// startTimeline replaces the packager with one of a new timeline, which continues the same encoder.
-func (s *uplinkSimulator) startTimeline() {
-	lost := s.lastRecord().Header
+// startTimeline replaces the packager with one of a new timeline, which continues the same encoder after outage. It has loaded all
+// records but the last unloadedCount.
+func (s *uplinkSimulator) startTimeline(outage time.Duration, unloadedCount int, wasHostAway bool) {
+	lost, source, sentCount := s.outputs[len(s.outputs)-1-unloadedCount].Record.Header, s.packager.GetSource(), s.sentCount
 	var err error
+	s.packager, err = packager.New(packager.Config{}, s.now) // It has not started, so it lists no gap.
+	require.NoError(s.t, err)
+	s.runAtSpeed(outage, 0)
 	s.packager, err = packager.New(packager.Config{
-		FirstSequence: 2 * firstSequence, InheritedLadder: lost.Ladder, InheritedSource: s.packager.GetSource(), FindLostRecord: func() *media.Header { return &lost },
+		FirstSequence: lost.Sequence + firstSequence, InheritedLadder: lost.Ladder, InheritedSource: source, FindLostRecord: func() *media.Header { return &lost },
+		WasHostAway: wasHostAway && lost.Kind == media.KindGap,
 	}, s.now)
 	require.NoError(s.t, err)
 	require.NoError(s.t, s.packager.StartSession(uint64(s.sessionID), s.buildFormat(), s.now))
+	s.sentCount, s.connectionTime = 0, s.now
+	s.deliverCount(sentCount)
 }
 
-func TestKnownIssueNewTimelineWithinABacklogBillsItsRestTwice(t *testing.T) {
+func TestNewTimelineWithinAStallOrItsBacklogRepeatsNoTime(t *testing.T) {
+	type phase struct{ seconds, speed int }
+	// A new timeline starts between each two lists of phases.
+	for name, timelines := range map[string][][]phase{
+		"in the backlog":                 {{{15, 0}, {2, 3}}, {{20, 3}}},
+		"in the stall":                   {{{8, 0}}, {{7, 0}, {20, 3}}},
+		"at the stall's start":           {{{1, 0}}, {{7, 0}, {20, 3}}},
+		"at the stall's end":             {{{15, 0}}, {{20, 3}}},
+		"at the start of a second stall": {{{15, 0}, {2, 3}}, {{5, 0}, {20, 3}}},
+		"twice in the stall":             {{{5, 0}}, {{5, 0}}, {{5, 0}, {25, 3}}},
+		"twice in the backlog":           {{{15, 0}, {2, 3}}, {{2, 3}}, {{25, 3}}},
+		"while the host is late":         {{{15, 0}, {10, 1}}, {{10, 1}, {25, 3}}},
+		"after the host has caught up":   {{{15, 0}, {10, 3}}, {{20, 3}}},
+		"in a show without a single gap": {{{5, 1}}, {{20, 3}}},
+	} {
+		for _, outage := range []time.Duration{0, 7 * time.Second} {
+			for _, unloadedCount := range []int{0, 20} {
+				for variant := range 8 {
+					wasHostAway, hasTakeovers, isAgeKnown := variant&1 != 0, variant&2 != 0, variant&4 != 0
+					t.Run(fmt.Sprintf("%s,outage=%v,unloaded=%d,away=%t,takeovers=%t,age=%t", name, outage, unloadedCount, wasHostAway, hasTakeovers, isAgeKnown), func(t *testing.T) {
+						s := newUplinkSimulator(t, 0, isAgeKnown)
+						for index, phases := range timelines {
+							if index > 0 {
+								s.startTimeline(outage, unloadedCount, wasHostAway)
+							}
+							for phaseIndex, phase := range phases {
+								if phaseIndex > 0 && hasTakeovers {
+									s.replaceWriter()
+								}
+								s.runAtSpeed(time.Duration(phase.seconds)*time.Second, phase.speed)
+							}
+						}
+						total, repeated := s.sumDurations()
+						excess := total - repeated - s.now.Sub(epoch)
+						require.GreaterOrEqual(t, excess, -500*time.Millisecond)
+						if unloadedCount == 0 && isAgeKnown { // A new session takes an unknown age for a skew of the encoder's clock.
+							require.LessOrEqual(t, excess, time.Duration(0))
+						}
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestKnownIssueNewTimelineWithoutTheGapsOfAStallBillsThemTwice(t *testing.T) {
 	s := newUplinkSimulator(t, 0, true)
 	s.runAtSpeed(15*time.Second, 0)
-	s.runAtSpeed(2*time.Second, 3)
-	s.startTimeline()
-	s.runAtSpeed(10*time.Second, 3)
+	s.startTimeline(0, s.countRecords(media.KindGap), false)
+	s.runAtSpeed(20*time.Second, 3)
 	total, repeated := s.sumDurations()
 	excess := total - repeated - s.now.Sub(epoch)
-	require.Greater(t, excess, 5*time.Second, "if a new timeline inherits the backlogMeter, make this test assert that")
+	require.Greater(t, excess, 5*time.Second, "if usage omits gaps that the new writer has not loaded, make this test assert that")
 	t.Skipf("expected failure of STATE-603: %v are billed twice", excess.Round(time.Second))
 }

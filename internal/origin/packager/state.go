@@ -80,6 +80,8 @@ func (s *resumeState) visitFields(f *codec.Fields) {
 	codec.List(f, 30, &s.waitingMarks, (*mark).visitFields)
 	f.Duration(31, &s.backlog.overlap, time.Millisecond)
 	f.Duration(32, &s.backlog.baseDelay, time.Millisecond)
+	f.Date(33, &s.backlog.lostPartEndDate)
+	codec.Bounded(f, 34, &s.backlog.lostGapCount, math.MaxInt32)
 }
 
 func (r *rendition) visitFields(f *codec.Fields) {
