@@ -109,21 +109,29 @@ type gap struct {
 	previous, following    *Segment
 	firstNumber, endNumber uint64
 	missingCount           int
+	// isTruncated reports that the run continues after endNumber, and that its neighbours cannot be contiguous. following is then nil.
+	isTruncated bool
 }
 
 // findGap returns the gap that contains the boundary before number.
 func (r *Recording) findGap(ctx context.Context, number uint64) (found gap, _ error) {
-	for found.firstNumber = number; found.firstNumber > r.FirstNumber; found.firstNumber-- {
-		segment, err := r.FindSegment(ctx, found.firstNumber-1)
+	found.firstNumber = number
+	for segment, err := range r.SegmentsBackward(ctx, r.FirstNumber, number) {
 		if err != nil {
 			return gap{}, err
 		} else if !segment.isPlaceholder() {
 			found.previous = segment
 			break
 		}
+		found.firstNumber--
+	}
+	// Each segment that fills a long gap would otherwise read all of its pages. No number lies between consecutive segments of one timeline.
+	maxEndNumber := uint64(math.MaxUint64)
+	if found.previous != nil && !r.mayEndTimeline(found.previous) {
+		maxEndNumber = found.firstNumber + maxSegmentCount
 	}
 	found.endNumber = found.firstNumber
-	for segment, err := range r.Segments(ctx, found.firstNumber, math.MaxUint64) {
+	for segment, err := range r.Segments(ctx, found.firstNumber, maxEndNumber) {
 		if err != nil {
 			return gap{}, err
 		} else if !segment.isPlaceholder() {
@@ -134,7 +142,16 @@ func (r *Recording) findGap(ctx context.Context, number uint64) (found gap, _ er
 			found.missingCount++
 		}
 	}
+	found.isTruncated = found.endNumber == maxEndNumber
 	return found, nil
+}
+
+// mayEndTimeline reports whether the recording has evidence that no part or gap of the timeline follows segment.
+func (r *Recording) mayEndTimeline(segment *Segment) bool {
+	return r.endRecord.timeline == segment.Timeline && r.endRecord.index <= segment.getEndIndex() ||
+		slices.ContainsFunc(r.timelineLinks, func(link timelineLink) bool {
+			return link.previousEnd.Timeline == segment.Timeline && link.previousEnd.EndIndex <= segment.getEndIndex()
+		})
 }
 
 // reconcileGap removes the marks of the gap at number if its neighbours are contiguous, and otherwise ensures that it has one.
@@ -148,9 +165,9 @@ func (r *Recording) reconcileGap(ctx context.Context, number uint64) error {
 		next = recordID{following.Timeline, following.firstIndex}
 	}
 	switch {
-	case next.timeline == 0:
+	case next.timeline == 0 && !found.isTruncated:
 		return nil
-	case r.isContiguous(previous, next, r.findPreviousEnd(next.timeline)):
+	case !found.isTruncated && r.isContiguous(previous, next, r.findPreviousEnd(next.timeline)):
 		return r.unmarkGap(ctx, found)
 	case found.missingCount > 0 || following != nil && following.FollowsOmission || previous != nil && previous.IsMissing:
 		return nil

@@ -9,14 +9,17 @@ import (
 )
 
 const (
-	// maxMissingSegmentCount bounds the segments that mark one gap. The dates after a longer gap show its length.
+	// maxMissingSegmentCount bounds the marks on each side of a timeline's start, whose count is an estimate. The dates after a longer gap
+	// show its length, and spares reserve its other numbers.
 	maxMissingSegmentCount = 3600
+	// maxReservedCount bounds the numbers that one gap reserves. It is 12 hours of the shortest segments.
+	maxReservedCount = 86_400
 	// openStartNumber is the first number of a recording whose first archiver joined late, and so cannot know how much it has missed.
 	openStartNumber = 1_000_000
 )
 
 func (r *Recording) isBeforeOpenStart(sequence uint64) bool {
-	return r.isStartOpen && r.FirstNumber > 2*maxMissingSegmentCount && sequence < r.root.getSpan().firstSequence
+	return r.isStartOpen && r.FirstNumber > maxReservedCount+1 && sequence < r.root.getSpan().firstSequence
 }
 
 // prependSegment makes segment the recording's first, followed by missing segments up to the one that was.
@@ -47,10 +50,15 @@ func (r *Recording) prependSegments(ctx context.Context, segments []*Segment) er
 		r.root.segments = append(segments, r.root.segments...)
 		return nil
 	}
-	prefix := &page{segments: segments}
-	object, err := r.archive.writePage(ctx, r.ID, prefix)
-	r.root.children = slices.Insert(r.root.children, 0, pageReference{object, r.root.children[0].level, prefix.getSpan()})
-	return err
+	prefix, writer := &page{segments: segments}, r.newPageWriter(ctx)
+	if len(segments) > maxSegmentCount { // Each segment that fills a placeholder rewrites its page.
+		prefix = new(page)
+		for chunk := range slices.Chunk(segments, maxSegmentCount) {
+			prefix.children = append(prefix.children, writer.startWrite(&page{segments: chunk}, 0))
+		}
+	}
+	r.root.children = slices.Insert(r.root.children, 0, writer.startWrite(prefix, r.root.children[0].level))
+	return writer.group.Wait()
 }
 
 // markMissingSegments reserves a number for each segment between the recording's end and next, so that another archiver can supply
@@ -64,7 +72,7 @@ func (r *Recording) markMissingSegments(next *Segment, previousSequence uint64) 
 			ticks = media.DurationToTicks(next.Date.Sub(last.GetEndDate()))
 		}
 		if next.Sequence > last.Sequence+1 {
-			r.markMissingAfter(last, next.Sequence-last.Sequence-1, ticks)
+			r.markMissingAfter(last, next.Sequence-last.Sequence-1, maxReservedCount, ticks)
 		} else if !last.IsMissing && last.getEndIndex() < next.firstIndex {
 			r.markUnknownEnd()
 		}
@@ -79,18 +87,19 @@ func (r *Recording) markMissingSegments(next *Segment, previousSequence uint64) 
 	if last != nil {
 		ticks := media.DurationToTicks(headDate.Sub(last.GetEndDate()))
 		tailCount := min(uint64(max(ticks/media.Timescale, 0))+1, freeCount-headCount)
-		spareCount := tailCount + headCount
+		reservedCount := 2 * (tailCount + headCount)
 		// Only the previous timeline's end shows that previousSequence is of last's timeline, and that no later one is lost.
 		if end := r.findPreviousEnd(next.Timeline); end.Timeline == last.Timeline && !last.isPlaceholder() {
 			recordCount := end.EndIndex - min(last.getEndIndex(), end.EndIndex)
 			if count := previousSequence - last.Sequence; next.firstIndex == 0 && previousSequence > last.Sequence && count <= recordCount {
 				tailCount = min(count, freeCount)
 			}
-			tailCount = min(tailCount, recordCount)
-			spareCount = min(spareCount, recordCount-tailCount+headCount)
+			// Each segment has a record, and one of a host's absence has no other.
+			tailCount, reservedCount = min(tailCount, recordCount), min(max(reservedCount, tailCount+reservedCount/2), recordCount+next.firstIndex)
 		}
-		r.markMissingAfter(last, tailCount, ticks)
-		for range min(spareCount, freeCount-headCount-tailCount, maxMissingSegmentCount-min(tailCount, maxMissingSegmentCount)) {
+		r.markMissingAfter(last, tailCount, maxMissingSegmentCount, ticks)
+		markCount := min(tailCount, maxMissingSegmentCount) + headCount
+		for range max(min(reservedCount, freeCount, maxReservedCount), markCount) - markCount {
 			spare := buildPlaceholder(r.getLastSegment(), r.GetEndSequence(), 0)
 			spare.IsMissing = false
 			r.appendSegment(spare)
@@ -99,12 +108,12 @@ func (r *Recording) markMissingSegments(next *Segment, previousSequence uint64) 
 	beforeHead := *next
 	beforeHead.Sequence, beforeHead.Date, beforeHead.Duration = next.Sequence-headCount-1, headDate, 0
 	beforeHead.MediaTime -= int64(headCount) * media.Timescale
-	r.markMissingAfter(&beforeHead, headCount, int64(headCount)*media.Timescale)
+	r.markMissingAfter(&beforeHead, headCount, headCount, int64(headCount)*media.Timescale)
 }
 
-// markMissingAfter appends count missing segments that continue previous, and that last about totalTicks together.
-func (r *Recording) markMissingAfter(previous *Segment, count uint64, totalTicks int64) {
-	for range min(count, maxMissingSegmentCount) {
+// markMissingAfter appends the first maxCount of count missing segments that continue previous, and that last about totalTicks together.
+func (r *Recording) markMissingAfter(previous *Segment, count, maxCount uint64, totalTicks int64) {
+	for range min(count, maxCount) {
 		ticks := min(max(totalTicks/int64(count), media.DurationToTicks(media.PartTarget)), int64(max(r.TargetDuration, 1))*media.Timescale)
 		r.appendSegment(buildPlaceholder(previous, previous.Sequence+1, ticks))
 		previous = r.getLastSegment()
@@ -138,11 +147,11 @@ func (r *Recording) findFollowingSegment(ctx context.Context, sequence uint64) (
 // findPlaceholders returns the numbers of the placeholders that can stand for offered and its successors. The range can be empty.
 func (r *Recording) findPlaceholders(ctx context.Context, offered Descriptor, following *Segment) (firstNumber, endNumber uint64, _ error) {
 	firstNumber, endNumber = following.Number, following.Number
-	for ; firstNumber > r.FirstNumber; firstNumber-- {
-		previous, err := r.FindSegment(ctx, firstNumber-1)
+	for previous, err := range r.SegmentsBackward(ctx, r.FirstNumber, endNumber) {
 		if err != nil {
 			return 0, 0, err
 		} else if previous.isPlaceholder() {
+			firstNumber--
 			continue
 		}
 		if previous.Timeline != offered.Timeline { // Another archiver may have the start of the timeline.

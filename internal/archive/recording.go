@@ -71,6 +71,13 @@ func (r *Recording) Segments(ctx context.Context, firstNumber, endNumber uint64)
 	return r.selectSegments(ctx, func(s span) bool { return s.endNumber > firstNumber && s.firstNumber < endNumber })
 }
 
+// SegmentsBackward is Segments in descending order.
+func (r *Recording) SegmentsBackward(ctx context.Context, firstNumber, endNumber uint64) iter.Seq2[*Segment, error] {
+	return func(yield func(*Segment, error) bool) {
+		r.visitSegmentsBackward(ctx, &r.root, func(s span) bool { return s.endNumber > firstNumber && s.firstNumber < endNumber }, yield)
+	}
+}
+
 // FindSegment returns the segment with the given number.
 func (r *Recording) FindSegment(ctx context.Context, number uint64) (*Segment, error) {
 	for segment, err := range r.Segments(ctx, number, number+1) {
@@ -125,14 +132,49 @@ func (r *Recording) selectSegments(ctx context.Context, matches func(span) bool)
 	return func(yield func(*Segment, error) bool) { r.visitSegments(ctx, &r.root, matches, yield) }
 }
 
-func (r *Recording) visitSegments(ctx context.Context, parent *page, matches func(span) bool, yield func(*Segment, error) bool) bool {
-	var objects []uint64
-	for _, reference := range parent.children {
+// selectChildren returns the ObjectIDs of the matching children.
+func (p *page) selectChildren(matches func(span) bool) (objects []uint64) {
+	for _, reference := range p.children {
 		if matches(reference.span) {
 			objects = append(objects, uint64(reference.object))
 		}
 	}
-	for child, err := range r.readPages(ctx, objects) {
+	return objects
+}
+
+// visitSegmentsBackward reads the last two children alone, because most callers need no other.
+func (r *Recording) visitSegmentsBackward(ctx context.Context, parent *page, matches func(span) bool, yield func(*Segment, error) bool) bool {
+	for _, segment := range slices.Backward(parent.segments) {
+		if matches(segment.getSpan()) && !yield(segment, nil) {
+			return false
+		}
+	}
+	objects := parent.selectChildren(matches)
+	slices.Reverse(objects)
+	for index, object := range objects {
+		if index%maxChildCount == 2 {
+			r.prefetchPages(ctx, objects[index:min(index+maxChildCount, len(objects))])
+		}
+		child, err := r.archive.readPage(ctx, r.ID, ObjectID(object))
+		if err != nil {
+			yield(nil, err)
+			return false
+		}
+		if !r.visitSegmentsBackward(ctx, child, matches, yield) {
+			return false
+		}
+	}
+	return true
+}
+
+// prefetchPages reads pages into the cache concurrently. It ignores errors, which recur if the caller needs that page.
+func (r *Recording) prefetchPages(ctx context.Context, objects []uint64) {
+	for range r.readPages(ctx, objects) {
+	}
+}
+
+func (r *Recording) visitSegments(ctx context.Context, parent *page, matches func(span) bool, yield func(*Segment, error) bool) bool {
+	for child, err := range r.readPages(ctx, parent.selectChildren(matches)) {
 		if err != nil {
 			yield(nil, err)
 			return false

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"vaselka/internal/archive/objectstore"
 	"vaselka/internal/media"
 )
@@ -77,17 +79,29 @@ func (r *Recording) writeRoot(ctx context.Context, previous *Recording) (err err
 	return err
 }
 
+// pageWriter uploads pages concurrently, because a long gap has hundreds. None may be read before group.Wait has succeeded.
+type pageWriter struct {
+	group *errgroup.Group
+	put   func(ObjectID, []byte) error
+}
+
+func (r *Recording) newPageWriter(ctx context.Context) pageWriter {
+	group := new(errgroup.Group)
+	group.SetLimit(maxChildCount)
+	return pageWriter{group, func(object ObjectID, data []byte) error { return r.archive.store.Put(ctx, r.ID.getObjectKey(object), data) }}
+}
+
+func (w pageWriter) startWrite(written *page, level int) pageReference {
+	object, data := newObjectID(), encodeObject(written.visitFields)
+	w.group.Go(func() error { return w.put(object, data) })
+	return pageReference{object: object, level: level, span: written.getSpan()}
+}
+
 // shrinkRoot moves what exceeds the root's bounds to new pages. The newest segment stays in the root.
 func (r *Recording) shrinkRoot(ctx context.Context) error {
-	addChild := func(child *page, level int) error {
-		object, err := r.archive.writePage(ctx, r.ID, child)
-		r.root.children = append(r.root.children, pageReference{object: object, level: level, span: child.getSpan()})
-		return err
-	}
+	writer := r.newPageWriter(ctx)
 	for len(r.root.segments) > maxSegmentCount {
-		if err := addChild(&page{segments: r.root.segments[:maxSegmentCount]}, 0); err != nil {
-			return err
-		}
+		r.root.children = append(r.root.children, writer.startWrite(&page{segments: r.root.segments[:maxSegmentCount]}, 0))
 		r.root.segments = r.root.segments[maxSegmentCount:]
 		// Levels never rise from one child to the next, so the last children have one level if the outer two of them have.
 		for start := len(r.root.children) - maxChildCount; start >= 0; start = len(r.root.children) - maxChildCount {
@@ -95,11 +109,11 @@ func (r *Recording) shrinkRoot(ctx context.Context) error {
 			if children[0].level != children[maxChildCount-1].level {
 				break
 			}
-			r.root.children = r.root.children[:start]
-			if err := addChild(&page{children: children}, children[0].level+1); err != nil {
-				return err
-			}
+			r.root.children = append(r.root.children[:start], writer.startWrite(&page{children: children}, children[0].level+1))
 		}
+	}
+	if err := writer.group.Wait(); err != nil {
+		return err
 	}
 	r.dropExpiredCaptions()
 	if err := r.moveEndedCues(ctx, true); err != nil {
@@ -140,6 +154,15 @@ func (r *Recording) moveEndedCues(ctx context.Context, movesIntermediate bool) e
 // rewriteSegments replaces the matching segments below parent, which it modifies, and writes each changed page as a new object.
 // replace receives the matching segments of one page, sets the elements that it changes, and sets those that it removes to nil.
 func (r *Recording) rewriteSegments(ctx context.Context, parent *page, matches func(span) bool, replace func([]*Segment)) (isChanged bool, err error) {
+	writer := r.newPageWriter(ctx)
+	isChanged, err = r.rewritePage(ctx, writer, parent, matches, replace)
+	return isChanged, errors.Join(err, writer.group.Wait())
+}
+
+func (r *Recording) rewritePage(ctx context.Context, writer pageWriter, parent *page, matches func(span) bool, replace func([]*Segment)) (isChanged bool, _ error) {
+	if objects := parent.selectChildren(matches); len(objects) > 1 {
+		r.prefetchPages(ctx, objects)
+	}
 	var children []pageReference
 	for _, reference := range parent.children {
 		if matches(reference.span) {
@@ -148,7 +171,7 @@ func (r *Recording) rewriteSegments(ctx context.Context, parent *page, matches f
 				return false, err
 			}
 			child := &page{children: stored.children, segments: slices.Clone(stored.segments)}
-			isChildChanged, err := r.rewriteSegments(ctx, child, matches, replace)
+			isChildChanged, err := r.rewritePage(ctx, writer, child, matches, replace)
 			if err != nil {
 				return false, err
 			}
@@ -159,9 +182,7 @@ func (r *Recording) rewriteSegments(ctx context.Context, parent *page, matches f
 				continue
 			}
 			if reference.span = child.getSpan(); isChildChanged {
-				if reference.object, err = r.archive.writePage(ctx, r.ID, child); err != nil {
-					return false, err
-				}
+				reference = writer.startWrite(child, reference.level)
 			}
 		}
 		children = append(children, reference)

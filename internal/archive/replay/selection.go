@@ -172,9 +172,11 @@ func findKeyframeSegment(ctx context.Context, recording *archive.Recording, numb
 // trimFinalGaps returns the end of a range without the host's last absence, unless it has nothing else. Players never
 // report the end of a playlist that ends in gaps. The mark of media that the recording lacks stays.
 func trimFinalGaps(ctx context.Context, recording *archive.Recording, firstNumber, endNumber uint64) (uint64, error) {
-	for number := endNumber; number > firstNumber; number-- {
-		if segment, err := recording.FindSegment(ctx, number-1); err != nil || segment.IsMissing || hasMedia(segment) {
-			return number, err
+	for segment, err := range recording.SegmentsBackward(ctx, firstNumber, endNumber) {
+		if err != nil {
+			return 0, err
+		} else if segment.IsMissing || hasMedia(segment) {
+			return segment.Number + 1, nil
 		}
 	}
 	return endNumber, nil
