@@ -18,8 +18,17 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-func TestUsageCountsReplaysOnceAcrossArchivers(t *testing.T) {
-	t.Parallel()
+// replayFixture is a cluster that has recorded one broadcast.
+type replayFixture struct {
+	cluster   *launcher.Cluster
+	broadcast admin.Broadcast
+	// segmentName is relative to directoryURL. startDate is after the broadcast's end, and has passed.
+	directoryURL, segmentName string
+	segmentSeconds            float64
+	startDate                 time.Time
+}
+
+func startReplayFixture(t *testing.T) replayFixture {
 	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleArchiver: 2}})
 	harness.StartChannel(t, cluster, "shop")
 	harness.WaitUntil(t, "the end", func() bool { return cluster.Admin.EndBroadcast(t.Context(), "shop") == nil })
@@ -42,6 +51,13 @@ func TestUsageCountsReplaysOnceAcrossArchivers(t *testing.T) {
 	// Counters have whole seconds, and must all follow the broadcast.
 	startDate := broadcast.EndDate.Add(time.Second).Truncate(time.Second)
 	time.Sleep(time.Until(startDate))
+	return replayFixture{cluster, broadcast, directory, segment[2], segmentSeconds, startDate}
+}
+
+func TestUsageCountsReplaysOnceAcrossArchivers(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixture(t)
+	cluster, broadcast, directory, segmentSeconds, startDate := f.cluster, f.broadcast, f.directoryURL, f.segmentSeconds, f.startDate
 
 	// An attempt that fails late may have been counted.
 	var minSeconds, maxSeconds float64
@@ -65,19 +81,50 @@ func TestUsageCountsReplaysOnceAcrossArchivers(t *testing.T) {
 			return list.Usage[0].ReplayViewerSeconds > minSeconds-0.01
 		})
 	}
-	replayAndCheckUsage(segment[2], segmentSeconds, segmentSeconds)
+	replayAndCheckUsage(f.segmentName, segmentSeconds, segmentSeconds)
 	// The restarted archivers see the counter that one of them has stored.
 	for _, archiver := range cluster.ListNodes(topology.RoleArchiver) {
 		archiver.Kill()
 		harness.StartAndWaitUntilHealthy(t, archiver)
 	}
-	replayAndCheckUsage(segment[2], segmentSeconds, segmentSeconds)
+	replayAndCheckUsage(f.segmentName, segmentSeconds, segmentSeconds)
 	// Without an archiver, the control node stores the counter of a draining edge.
 	for _, archiver := range cluster.ListNodes(topology.RoleArchiver) {
 		archiver.Kill()
 	}
-	replayAndCheckUsage(segment[2], segmentSeconds, segmentSeconds, cluster.FindNode("edge-1"))
+	replayAndCheckUsage(f.segmentName, segmentSeconds, segmentSeconds, cluster.FindNode("edge-1"))
 	harness.StartAndWaitUntilHealthy(t, append(cluster.ListNodes(topology.RoleArchiver), cluster.FindNode("edge-1"))...)
 	// The clip is last, because its loose lower bound would hide a later loss.
 	replayAndCheckUsage("clip.mp4?rung=240p", segmentSeconds, broadcast.BroadcastSeconds)
+}
+
+func TestKnownIssueKilledEdgeLosesUncollectedReplayUsage(t *testing.T) {
+	t.Parallel()
+	f := startReplayFixture(t)
+	fetchSegment := func() {
+		harness.WaitUntil(t, f.segmentName, func() bool {
+			statusCode, _ := harness.FetchURL(t, f.directoryURL+f.segmentName)
+			return statusCode == http.StatusOK
+		})
+	}
+	archivers, edge := f.cluster.ListNodes(topology.RoleArchiver), f.cluster.FindNode("edge-1")
+	for _, archiver := range archivers {
+		archiver.Kill()
+	}
+	for range 10 {
+		fetchSegment()
+	}
+	edge.Kill()
+	harness.StartAndWaitUntilHealthy(t, edge)
+	harness.StartAndWaitUntilHealthy(t, archivers...)
+	fetchSegment()
+	var seconds float64
+	harness.WaitUntil(t, "the usage after the restart", func() bool {
+		if list, err := f.cluster.Admin.ListUsage(t.Context(), url.Values{"start_date": {f.startDate.Format(time.RFC3339)}}); err == nil && len(list.Usage) > 0 {
+			seconds = list.Usage[0].ReplayViewerSeconds
+		}
+		return seconds > 0
+	})
+	harness.ExpectKnownIssue(t, "STATE-603", harness.DescribeViolation(seconds < 10*f.segmentSeconds,
+		"replay_viewer_seconds is %.1f, expected %.1f", seconds, 11*f.segmentSeconds))
 }

@@ -76,3 +76,20 @@ func TestEachReadWithoutEtcdIsMarkedAtOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownIssueUsageByLabelNeedsEtcd(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newArchiveFixture(t)
+		channel := f.createRecordedChannel(t, "shop")
+		channel.Labels = metadata.Labels{"seller": "42"}
+		f.recordBroadcast(t, channel, 1, monthEnd, true)
+		getStatus := func(target string) int { return f.sendRequest(target, "Bearer "+testToken, "").Code }
+		require.Equal(t, http.StatusOK, getStatus("GET /v1/usage?label=seller=42"))
+
+		f.etcd.Server.Server.HardStop()
+		require.Equal(t, http.StatusOK, getStatus("GET /v1/usage"))
+		require.Equal(t, http.StatusServiceUnavailable, getStatus("GET /v1/usage?label=seller=42"), "if the filter works without etcd, make this test assert that")
+	})
+	t.Skip("expected failure of STATE-607: without etcd, usage by label gets 503")
+}

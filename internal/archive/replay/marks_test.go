@@ -125,3 +125,15 @@ func TestFinalRangeLeavesOutTheAbsenceAtItsStart(t *testing.T) {
 	require.Contains(t, f.fetchBody("72p.m3u8"+formatRangeQuery(2.5, 4.5)), "72p/gap-2.m4s")
 	require.Contains(t, startFixtureWithBatches(t, all[:5], all[6:]).fetchBody("72p.m3u8"+query), "#EXT-X-GAP\n#EXTINF:1,\n72p/gap-5.m4s\n", "a missing segment must keep its mark")
 }
+
+func TestKnownIssueFilledGapChangesAListedEntry(t *testing.T) {
+	log := newTestLog(t)
+	log.appendSegments(3, true)
+	all := archivetest.SplitIntoSegments(log.records)
+	const entry = "#EXTINF:1,\n144p/current-1.m4s\n"
+	require.Contains(t, startFixtureWithBatches(t, all[:1], all[2:]).fetchBody("144p.m3u8"), "#EXT-X-GAP\n"+entry)
+	filled := startFixtureWithBatches(t, all[:1], all[2:], all[1:2]).fetchBody("144p.m3u8")
+	require.Contains(t, filled, entry)
+	require.NotContains(t, filled, "#EXT-X-GAP", "if a growing playlist keeps its entries, make this test assert that")
+	t.Skip("expected failure of MEDIA-604: a growing playlist has lost a listed EXT-X-GAP")
+}
