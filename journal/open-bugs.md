@@ -18,7 +18,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | LOSS-606 | Full zone | [Committing nothing](bugs/loss-606-slow-write-leaves-one-zone.md) meanwhile. No placement has a third choice. | Argument |
 | LOSS-608 | Failed link | [A second path that is always open](bugs/loss-605-region-cannot-carry-its-shows.md#what-remains), at twice the traffic between regions. Ending the detour is not analyzed. | Argument |
 | LOSS-609 | Spooled again | A new writer needs [its predecessor's reports from the archivers](bugs/loss-609-restarted-origin-keeps-collected-chunks.md). Guessing could delete a cue's only copy. | Argument |
-| LOSS-609 | Long gap | More than 3,600 reserved numbers, or renumbering, which caches forbid. A higher bound is not analyzed. | None |
+| LOSS-609 | Long gap | [More than 86,400 reserved numbers](bugs/loss-609-long-gap-is-not-filled.md#what-remains), which a wrong clock would reserve too, or renumbering, which caches forbid. | Argument |
 | LOSS-610 | Long suspension | [Spare capacity, or an unbounded backlog](bugs/loss-610-brief-suspension-loses-frames.md). The single runs are not analyzed. | Argument |
 | LOSS-611 | Lost region | [A copy in a second region before each listing](bugs/loss-611-edge-drops-parts-of-a-lost-region.md#what-remains): one more round trip per part, and every rung on the far link. | Argument |
 | LOSS-611 | Earlier archiver | The archivers' upgrade. [No filter at an origin reaches it](bugs/loss-611-second-region-loss-drops-listed-parts.md#what-remains). | Argument |
@@ -52,8 +52,9 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | STATE-602 | After the show | [A broadcast's ID in each bid](bugs/state-602-repetition-after-a-cue-has-left.md#after-the-show), and request IDs that outlast the show. | Argument |
 | STATE-602 | Pending revocation | [A repetition that continues the confirmation](bugs/state-602-restriction-stays-pending-between-regions.md), with proof that nobody has lifted the restriction. | Argument |
 | STATE-602 | Repeated caption | [The request's arrival at the writer](bugs/state-602-caption-repeated-into-a-pause.md#what-remains), and a memory of dropped captions that outlasts a takeover. | Argument |
-| STATE-603 | Labels; CDN viewers | [Keeping the labels of more shows](bugs/state-603-wrong-bills.md), and [the CDN's logs](bugs/security-606-forged-usage-reports.md). | Argument |
-| STATE-603 | Stall | [A new timeline that takes the backlog's overlap from the lost record](bugs/state-603-stall-is-billed-twice.md). | Argument |
+| STATE-603 | Labels; CDN viewers | [A copy of each change in the archive](bugs/state-603-labels-of-an-unwritten-show.md#what-remains), and [the CDN's logs](bugs/security-606-forged-usage-reports.md). | Argument |
+| STATE-603 | Stall | [An archive that deducts the overlap itself](bugs/state-603-new-timeline-bills-a-stall-twice.md#what-remains). A rule on dates billed too little. | Attempt |
+| STATE-603 | Superseded writer | [The same](bugs/state-603-superseded-writers-parts-are-billed.md), for either order of two timelines' uploads. | Argument |
 | STATE-603 | Replay usage | [A disk on each edge, or its writes to the store](bugs/state-603-drained-edge-loses-replay-usage.md). | Argument |
 | STATE-603 | Webhook | [A write at each planned end](bugs/state-603-late-webhook-has-later-labels.md), or trust in two clocks. | Argument |
 | HANG-610 | Lowest rung | Shedding whole channels at a far link. [The entry](bugs/hang-610-pass-through-show-blocks-a-far-link.md) has no design for it. | None |
@@ -167,7 +168,6 @@ Independent tests of the last fixes saw these, and did not repeat or trace them.
 | Chromium's own client got `DEMUXER_ERROR_COULD_NOT_PARSE` at a seek in a repaired growing replay. | 4 of 5 runs on d8a342b5, and 0 of 2 on ecf6602c. With only such clients, 0 of 12 on 5dc8b727 and on ecf6602c, where one stayed at 0. |
 | After a transcoder's restart, 2 s of silence had its discontinuity one keyframe late. | Once, on saturated cores |
 | A restarted control node needed 48 s to become ready. | Once, on saturated cores |
-| A recording has 12 s that a cut-off writer had stored and no edge had listed, beside gaps of the same dates. | Once. Its usage was not compared. |
 | An edge that had been cut off for 35 s answered 503 until 5.3 s after the partition's end, against a target of 4. | Once, on busy cores |
 | Listed parts got timeouts or 503. | 20 requests of one run, whose recorder was late for over half of the time. An earlier run had 139. |
 

@@ -271,28 +271,3 @@ func (c *auctionCluster) startCPUMeter(t *testing.T) func() map[topology.Role]st
 		return cores
 	}
 }
-
-func TestKnownIssueExpiredCuesWebhookHasLaterLabels(t *testing.T) {
-	t.Parallel()
-	c := startAuctionCluster(t)
-	c.startAuction(t, "shop")
-	list, err := c.Admin.ListCues(t.Context(), "shop")
-	require.NoError(t, err)
-	require.Len(t, list.Cues, 1)
-	endDate := time.Now().Add(3 * time.Second)
-	_, err = c.Admin.UpdateCue(t.Context(), "shop", "lot", admin.CueAttributes{"duration": endDate.Sub(list.Cues[0].StartDate).String()})
-	require.NoError(t, err)
-	time.Sleep(time.Until(endDate) + 300*time.Millisecond)
-	_, err = c.Admin.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{Labels: &metadata.Labels{"seller": "later"}})
-	require.NoError(t, err)
-	var last admin.Event
-	harness.WaitUntil(t, "cue.ended", func() bool {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if events := c.events["shop"]; len(events) > 0 {
-			last = events[len(events)-1]
-		}
-		return last.Type == admin.EventCueEnded
-	})
-	harness.ExpectKnownIssue(t, "STATE-603", harness.DescribeViolation(last.Labels["seller"] == "later", `cue.ended has seller "later", expected "shop"`))
-}

@@ -19,5 +19,5 @@ Found by independent tests of recording, of disks, of the log and of the operato
 
 ## Cost
 
-A growing replay playlist lists each spare as a gap of 1 ms, because leaving it out would change the media sequence numbers after it. A final playlist omits it. A gap still reserves at most 3,600
+A growing replay playlist lists each spare as a gap of 1 ms, because leaving it out would change the media sequence numbers after it. A final playlist omits it. A gap reserves a [bounded count](loss-609-long-gap-is-not-filled.md) of
 numbers, and the segments that exceed a gap count as one. An edge reads the store once for each idle counter, and once a minute while that lacks it.

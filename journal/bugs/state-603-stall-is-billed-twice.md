@@ -40,7 +40,6 @@ Charging the writer's time between records was not built: it would change every 
 
 **Cost.** Up to 5 bytes in each part of a backlog, and about 8 in the state while a host is late. `broadcast_seconds` can be less than the replay's duration. Stored totals are not corrected.
 
-**What remains.** A new timeline starts without those two values, and assumes that its first gap lies 10 s after the last part. So the rest of a backlog is billed twice, as before. It could take both from the lost record, if that is loaded in time, which was not tried.
+A new timeline needed [another fix](state-603-new-timeline-bills-a-stall-twice.md).
 
-**Tests.** `TestUnrepeatedDurationOfAStallIsTheElapsedTime`, with takeovers and encoders' clocks that are an hour wrong, `TestNothingIsRepeatedWithoutGapsWhoseFramesFollow`, `TestUsageOmitsTheRepeatedDurationExceptFromTranscoding`
-and `TestKnownIssueNewTimelineWithinABacklogBillsItsRestTwice`.
+**Tests.** `TestUnrepeatedDurationOfAStallIsTheElapsedTime`, with takeovers and encoders' clocks that are an hour wrong, `TestNothingIsRepeatedWithoutGapsWhoseFramesFollow` and `TestUsageOmitsTheRepeatedDurationExceptFromTranscoding`.

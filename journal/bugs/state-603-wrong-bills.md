@@ -24,6 +24,6 @@ Otherwise it reads the channel at the event's revision, or its last state. Label
 
 **Earlier broadcasts.** A change kept the labels of the latest broadcast only, so the one before it lost its own if none of it was spooled or uploaded by then. The entry now has a media sequence number of
 that broadcast, and an unlisted broadcast takes the first entry above its own numbers. Only entries of its stream count, because numbers can fall in a recovery. Dates would compare two origins' clocks.
-A show still takes later labels if they also change during three further shows before any node has written a chunk of it.
+How many entries a channel keeps needed [another fix](state-603-labels-of-an-unwritten-show.md).
 
 **Tests.** `internal/control/usage_labels_test.go` and `internal/archive/archiver/labels_test.go`.
