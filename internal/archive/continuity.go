@@ -221,13 +221,12 @@ func (r *Recording) unmarkGap(ctx context.Context, empty gap) error {
 
 // modifySegments replaces each segment with a number in [firstNumber, endNumber) by a copy that modify has changed.
 func (r *Recording) modifySegments(ctx context.Context, firstNumber, endNumber uint64, modify func(*Segment)) error {
-	_, err := r.rewriteSegments(ctx, &r.root, func(s span) bool { return s.endNumber > firstNumber && s.firstNumber < endNumber }, func(segments []*Segment) {
+	return r.rewriteSegments(ctx, &r.root, func(s span) bool { return s.endNumber > firstNumber && s.firstNumber < endNumber }, func(segments []*Segment) {
 		for index, segment := range segments {
 			segments[index] = new(*segment)
 			modify(segments[index])
 		}
 	})
-	return err
 }
 
 // AcceptsUnproven reports whether a segment with Descriptor.IsUnproven may be appended. It may if its timeline was lost there, because

@@ -169,7 +169,10 @@ func (r *Recording) visitSegmentsBackward(ctx context.Context, parent *page, mat
 
 // prefetchPages reads pages into the cache concurrently. It ignores errors, which recur if the caller needs that page.
 func (r *Recording) prefetchPages(ctx context.Context, objects []uint64) {
-	for range r.readPages(ctx, objects) {
+	for _, err := range r.readPages(ctx, objects) {
+		if err != nil {
+			return
+		}
 	}
 }
 

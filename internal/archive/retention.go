@@ -156,7 +156,7 @@ func (r *Recording) trimSegments(ctx context.Context, cutoffDate time.Time) erro
 	var removed []*Segment
 	r.isStartOpen = false
 	r.FirstNumber = min(firstKept.Number, r.FirstNumber+maxTrimmedSegmentCount)
-	if _, err := r.rewriteSegments(ctx, &r.root, func(s span) bool { return s.firstNumber < r.FirstNumber }, func(segments []*Segment) {
+	if err := r.rewriteSegments(ctx, &r.root, func(s span) bool { return s.firstNumber < r.FirstNumber }, func(segments []*Segment) {
 		removed = append(removed, segments...)
 		clear(segments)
 	}); err != nil {

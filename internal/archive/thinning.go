@@ -92,7 +92,7 @@ func (r *Recording) thinNextSegments(ctx context.Context) (isChanged bool, err e
 	}
 	r.thinnedEndNumber = firstNumber + uint64(len(originals))
 	isThinned := func(s span) bool { return s.endNumber > firstNumber && s.firstNumber < r.thinnedEndNumber }
-	if _, err := r.rewriteSegments(ctx, &r.root, isThinned, func(segments []*Segment) {
+	if err := r.rewriteSegments(ctx, &r.root, isThinned, func(segments []*Segment) {
 		copy(segments, replacements[segments[0].Number-firstNumber:])
 	}); err != nil {
 		return false, err

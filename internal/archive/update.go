@@ -88,7 +88,9 @@ type pageWriter struct {
 func (r *Recording) newPageWriter(ctx context.Context) pageWriter {
 	group := new(errgroup.Group)
 	group.SetLimit(maxChildCount)
-	return pageWriter{group, func(object ObjectID, data []byte) error { return r.archive.store.Put(ctx, r.ID.getObjectKey(object), data) }}
+	return pageWriter{group, func(object ObjectID, data []byte) error {
+		return r.archive.store.Put(ctx, r.ID.getObjectKey(object), data)
+	}}
 }
 
 func (w pageWriter) startWrite(written *page, level int) pageReference {
@@ -153,10 +155,10 @@ func (r *Recording) moveEndedCues(ctx context.Context, movesIntermediate bool) e
 
 // rewriteSegments replaces the matching segments below parent, which it modifies, and writes each changed page as a new object.
 // replace receives the matching segments of one page, sets the elements that it changes, and sets those that it removes to nil.
-func (r *Recording) rewriteSegments(ctx context.Context, parent *page, matches func(span) bool, replace func([]*Segment)) (isChanged bool, err error) {
+func (r *Recording) rewriteSegments(ctx context.Context, parent *page, matches func(span) bool, replace func([]*Segment)) error {
 	writer := r.newPageWriter(ctx)
-	isChanged, err = r.rewritePage(ctx, writer, parent, matches, replace)
-	return isChanged, errors.Join(err, writer.group.Wait())
+	_, err := r.rewritePage(ctx, writer, parent, matches, replace)
+	return errors.Join(err, writer.group.Wait())
 }
 
 func (r *Recording) rewritePage(ctx context.Context, writer pageWriter, parent *page, matches func(span) bool, replace func([]*Segment)) (isChanged bool, _ error) {
