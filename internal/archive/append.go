@@ -68,7 +68,7 @@ func (r *Recording) NeedsSegment(ctx context.Context, offered Descriptor) (bool,
 	if err != nil || following == nil || !following.FollowsOmission {
 		return following != nil, err
 	}
-	firstNumber, endNumber, err := r.findPlaceholders(ctx, offered, following)
+	firstNumber, endNumber, err := r.findPlaceholders(ctx, offered, time.Time{}, following)
 	return firstNumber < endNumber, err
 }
 
@@ -186,7 +186,7 @@ func (r *Recording) addSegment(ctx context.Context, segment Segment, source Sour
 			return err
 		}
 	default:
-		if isOmitted, err := r.reassignPlaceholders(ctx, descriptor); isOmitted || err != nil {
+		if isOmitted, err := r.reassignPlaceholders(ctx, descriptor, segment.Date); isOmitted || err != nil {
 			return err
 		}
 		replaced, err := r.replaceSegment(ctx, segment)

@@ -161,6 +161,32 @@ func TestGapsOfAnySegmentDurationAreMarkedUntilEverySegmentHasArrived(t *testing
 	}
 }
 
+func TestGapAcrossTimelinesIsFilledInAnyOrder(t *testing.T) {
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			all := buildSegments(2+random.IntN(3), 5+random.IntN(30), []int{3, 5, 6, 10}[random.IntN(4)])
+			start, end := random.IntN(2)*random.IntN(len(all)/2), len(all)-1-random.IntN(len(all)/3)
+			batches := slices.Collect(slices.Chunk(all[start:end], 3))
+			random.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
+			requireComplete(t, appendBatches(t, appendBatches(t, nil, all[:start], all[end:]), batches...), all)
+		})
+	}
+}
+
+func TestKnownIssueRepeatedDatesLeaveAGapTooFewNumbers(t *testing.T) {
+	all := buildSegments(3, 30, 3)
+	for _, segment := range all[45:] { // The backlog of a stall, in a timeline that the gap has whole.
+		for _, record := range segment.Records {
+			record.CaptureDate = record.CaptureDate.Add(-9 * time.Second)
+		}
+	}
+	recording := appendBatches(t, nil, all[:30], all[60:], all[30:60])
+	require.Less(t, recording.SumUsage().Duration, 90*3*media.PartTarget, "if the recording takes every segment, make this test assert that")
+	require.Positive(t, countMarks(t, recording))
+	t.Skip("expected failure of LOSS-609: a gap across timelines reserves two numbers for each second between its dates")
+}
+
 // After the loss of two regions, a writer can have the timelines on both sides of one that it lacks.
 func TestTimelineThatAWindowSkipsIsMarkedAndFilled(t *testing.T) {
 	const segmentCount = 18

@@ -30,8 +30,18 @@ func (r *Recording) prependSegment(ctx context.Context, segment Segment) error {
 	}
 	prefix := &Recording{Summary: Summary{TargetDuration: r.TargetDuration}, timelineLinks: r.timelineLinks}
 	prefix.appendSegment(segment)
-	prefix.markMissingSegments(following, 0)
-	if err := r.prependSegments(ctx, prefix.root.segments); err != nil {
+	next := following
+	if following.isPlaceholder() && following.Timeline != segment.Timeline {
+		// The marks at the start of the next timeline are an estimate, and have no spares yet.
+		if leading, err := r.findGap(ctx, r.FirstNumber); err != nil {
+			return err
+		} else if leading.following != nil && leading.following.Timeline == following.Timeline {
+			next = leading.following
+		}
+	}
+	prefix.markMissingSegments(next, 0)
+	added := slices.DeleteFunc(prefix.root.segments, func(mark *Segment) bool { return next != following && mark.Sequence >= following.Sequence })
+	if err := r.prependSegments(ctx, added); err != nil {
 		return err
 	}
 	r.StartDate = segment.Date
@@ -144,8 +154,9 @@ func (r *Recording) findFollowingSegment(ctx context.Context, sequence uint64) (
 	return following, nil
 }
 
-// findPlaceholders returns the numbers of the placeholders that can stand for offered and its successors. The range can be empty.
-func (r *Recording) findPlaceholders(ctx context.Context, offered Descriptor, following *Segment) (firstNumber, endNumber uint64, _ error) {
+// findPlaceholders returns the numbers of the placeholders that can stand for offered and its successors. The range can be empty,
+// whatever date is. date is that of offered, or zero.
+func (r *Recording) findPlaceholders(ctx context.Context, offered Descriptor, date time.Time, following *Segment) (firstNumber, endNumber uint64, _ error) {
 	firstNumber, endNumber = following.Number, following.Number
 	for previous, err := range r.SegmentsBackward(ctx, r.FirstNumber, endNumber) {
 		if err != nil {
@@ -155,7 +166,7 @@ func (r *Recording) findPlaceholders(ctx context.Context, offered Descriptor, fo
 			continue
 		}
 		if previous.Timeline != offered.Timeline { // Another archiver may have the start of the timeline.
-			firstNumber += estimateSegmentCount(offered.FirstIndex)
+			firstNumber += max(estimateSegmentCount(offered.FirstIndex), r.countEarlierNumbers(previous, offered, date, following))
 		}
 		break
 	}
@@ -170,13 +181,25 @@ func (r *Recording) findPlaceholders(ctx context.Context, offered Descriptor, fo
 	return 0, 0, nil
 }
 
+// countEarlierNumbers returns how many numbers a gap has reserved for the dates between previous and a timeline that lies wholly within
+// it, because the end of previous's timeline can arrive later. It returns 0 if that is proven empty, or if date is outside the gap.
+func (r *Recording) countEarlierNumbers(previous *Segment, offered Descriptor, date time.Time, following *Segment) uint64 {
+	if following.Timeline == offered.Timeline || date.Before(previous.GetEndDate()) || !date.Before(following.Date) ||
+		r.isContiguous(previous, recordID{offered.Timeline, offered.FirstIndex}, r.findPreviousEnd(offered.Timeline)) {
+		return 0
+	}
+	// A bounded gap has fewer than two numbers a second.
+	share := float64(date.Sub(previous.GetEndDate())) / float64(following.Date.Sub(previous.GetEndDate()))
+	return min(uint64(2*date.Sub(previous.GetEndDate())/time.Second), uint64(share*float64(following.Number-previous.Number-1)))
+}
+
 // reassignPlaceholders gives a placeholder the sequence number of offered, if the index lacks that. If none is free, it counts the omission.
-func (r *Recording) reassignPlaceholders(ctx context.Context, offered Descriptor) (isOmitted bool, _ error) {
+func (r *Recording) reassignPlaceholders(ctx context.Context, offered Descriptor, date time.Time) (isOmitted bool, _ error) {
 	following, err := r.findFollowingSegment(ctx, offered.Sequence)
 	if err != nil || following == nil {
 		return false, err
 	}
-	firstNumber, endNumber, err := r.findPlaceholders(ctx, offered, following)
+	firstNumber, endNumber, err := r.findPlaceholders(ctx, offered, date, following)
 	if err != nil {
 		return false, err
 	}
