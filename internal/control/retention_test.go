@@ -118,3 +118,22 @@ func TestOnlyANewClusterIsKnownToHaveNoLegacyStore(t *testing.T) {
 		require.NoError(t, identities.SelectStore("file:///replacement").CheckNoLegacyStore(ctx))
 	})
 }
+
+func TestRepeatedChangeOfTheRetentionNeedsNoWriteToTheArchive(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newArchiveFixture(t)
+		channelID := f.createRecordedChannel(t, "shop").ID
+		setRetention := func(seconds int64) metadata.RetentionRevisions {
+			_, err := f.client.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{RetentionSeconds: &seconds, ThinningSeconds: new(int64(0))})
+			require.NoError(t, err)
+			stored, err := f.Archive.ReadChannel(t.Context(), channelID)
+			require.NoError(t, err)
+			return stored.Revisions
+		}
+		first := setRetention(1000)
+		require.Equal(t, metadata.RetentionRevisions{Retention: 1, Thinning: 1}, first)
+		require.Equal(t, first, setRetention(1000))
+		require.Equal(t, metadata.RetentionRevisions{Retention: 2, Thinning: 1}, setRetention(15))
+	})
+}

@@ -43,9 +43,9 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 		assignIfSet(&settings.IsPublic, patch.IsPublic)
 		assignIfSet(&settings.IsHistoryOnly, patch.IsHistoryOnly)
 		assignIfSet(&settings.RecordedRungs, patch.RecordedRungs)
-		assignWithRevision(&settings.RetentionSeconds, &revisions.Retention, patch.RetentionSeconds)
-		assignWithRevision(&settings.ThinningSeconds, &revisions.Thinning, patch.ThinningSeconds)
-		assignWithRevision(&settings.ThinnedRung, &revisions.ThinnedRung, patch.ThinnedRung)
+		assignWithRevision(&settings.RetentionSeconds, &revisions.Retention, patch.RetentionSeconds, readErr == nil)
+		assignWithRevision(&settings.ThinningSeconds, &revisions.Thinning, patch.ThinningSeconds, readErr == nil)
+		assignWithRevision(&settings.ThinnedRung, &revisions.ThinnedRung, patch.ThinnedRung, readErr == nil)
 		assignIfSet(&settings.IsSuspended, patch.IsSuspended)
 		assignIfSet(&settings.Region, patch.Region)
 		entry.Value.RecordGrants(metadata.AccessGrants{IsResumed: previous.IsSuspended && !settings.IsSuspended, IsMadePublic: !previous.IsPublic && settings.IsPublic})
@@ -79,8 +79,10 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 	return channel, err
 }
 
-func assignWithRevision[T any](target *T, revision *uint64, value *T) {
-	if value != nil {
+// assignWithRevision takes isMerged, which reports that target and revision include the archive's copy. A repetition then keeps its
+// revision, so that it is confirmed once an archiver has stored the first attempt.
+func assignWithRevision[T comparable](target *T, revision *uint64, value *T, isMerged bool) {
+	if value != nil && (*target != *value || *revision == 0 || !isMerged) {
 		*target = *value
 		*revision++
 	}
