@@ -77,3 +77,25 @@ Each commit lost frames in one run, at a fifth of the CPU time. The worst deal r
 **With regions, a paused writer costs about 290 ms more,** which we attribute to [the read before a seal](bugs/hang-608-regional-takeover-seals-without-etcd.md), but did not isolate. 2752ce7f and 893abb89 alternated three times on 32 cores.
 Each time, three clusters of `regions.yaml` ran side by side for 62 s, with five pauses of a writer. The longest time between parts was 659 to 710 ms in the five valid runs before, and 885 to 1,003 ms in the seven valid ones after,
 of which one missed the target of 1 s. The invalid runs had 696 ms and 1.6 to 3.3 s before, on a starved host, and 915 and 1,094 ms after. No run lost a frame.
+
+## The fixes after ecf6602c
+
+ecf6602c and 69a8d066 ran alternately, three times each, on an idle machine of 32 cores. Each run had the steady case above on 14 cores, and `regions.yaml`, `region-partition.yaml` and `region-loss.yaml`, unchanged, on 6 each.
+A fault's figure is the longest time between parts.
+
+| Case | Quantity, in the order of the runs | ecf6602c | 69a8d066 |
+|---|---|---|---|
+| Steady | Deal reach | 98.80, 98.81, 98.81% | 98.81, 98.81, 98.81% |
+| | Delivery p99 | 33, 13, 27 ms | 23, 11, 26 ms |
+| | Cores of edges | 2.25, 1.86, 1.75 | 1.90, 1.85, 1.89 |
+| | Cores of origins | 0.64, 0.55, 0.50 | 0.55, 0.54, 0.54 |
+| Regions | A killed writer | 451\*, 507, 567 ms | 429, 525, 511 ms |
+| | A paused writer; the target is 1 s | 1,002\*, 765, 1,051 ms | 1,014, 850, 821 ms |
+| | A killed zone | 1,309\*, 506, 810 ms | 738, 1,416, 506 ms |
+| Partition | The worst of six | 1,744\*, 1,941, 2,159 ms | 2,179\*, 1,784, 1,992\* ms |
+| Loss | A region that returns empty | 2,062, 1,875, 1,826 ms | 2,119, 2,029, 2,045 ms |
+| | A paused region | 2,204, 2,062, 2,062 ms | 2,502, 2,485, 2,015 ms |
+
+\* An invalid run, with a late load generator.
+
+No run violated a promise, and only the paused writer missed a target. The medians of the last two rows are 170 and 420 ms higher, which we did not trace.

@@ -1,6 +1,6 @@
 # HANG-606: A repeated change of the retention stayed pending
 
-**Found by** an independent test of the operator's tools.
+**Found by** an independent test of the operator's tools. It came with the [revisions of the retention](loss-601-deletion-without-evidence.md); e70ce452 confirmed the second attempt.
 
 **Symptom.** With 300 broadcasts and 200 ms per request to the store, 10 of 10 repetitions of one change got 202, although an archiver had stored the value after the first.
 

@@ -8,6 +8,7 @@
 | Without Media Source Extensions, an ended show played again as "live". | The retry loaded the ended playlist, which stays for a window. | A source with a finite duration is removed, and retried. |
 
 **Cost.** A viewer whose round trip is just below a part's duration can freeze again at each attempt. An independent run of 100 s at 150, 175 and 192 ms found no such cycle: deal reach was 0.97, 0.98 and 1.0 with one stall each, against 0, 1.0 and 1.0 with none before.
+In another, a viewer at 175 ms froze twice for 2 s in 80 s, and one at 180 ms once for 1 s in 150 s.
 
 **What failed.** With `pause()` in `loadedmetadata`, Chromium still sent `playing`.
 

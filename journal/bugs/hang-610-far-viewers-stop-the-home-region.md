@@ -31,6 +31,7 @@ We first blamed the pauses of 2 s on the lease. It lapsed for only 0.1 to 0.4 s;
 The spikes, jitter and steady 460 ms that undid the first fix deliver every part, at most 1.3 s apart.
 
 **Cost.** A region that is lost within an extension is replaced up to 3.75 s later, and so is one whose fence needs an arbiter that restarted in the last 3.75 s. One that can still send adds 3 s more. After 10 s of congestion and a partition, the old region listed its last part at 2.5 s, and the new one its first at 5.9 s (one run). A longest extension of 4 s failed an existing test of that.
+The later takeover loses more frames: in an independent test, about 85 instead of 55 in a partition after 300 ms of delay, and 250 instead of 100 after 1 s.
 
 **Not built.** A writer could drop late arbiters through etcd. That write crosses the same queue, and a region that is then lost could not be replaced at all.
 
@@ -48,6 +49,9 @@ and `TestCongestedSeeds`; `TestSilenceTimeoutFollowsTheRoundTrip` and `TestHands
 - Arbiters of an earlier release extend nothing, so the protection needs one other region's upgrade. With the fifth release in one or both, a congested region was cut off and fenced in time (one run each).
 - Far viewers get nothing while the queue is full, as before.
 - A drain waits until an arbiter's extensions have ended. One that is killed instead, and runs an earlier release within 3 s, forgets them. If the writer's region is also cut off in those 3 s, a takeover that counts on that arbiter can start before the writer stops.
+  An independent test killed all six far origins and restarted them as e70ce452: timelines overlapped by up to 0.34 s in 2 of 3 runs, and in none of 3 with the same release.
+- A sudden 1.2 s of egress delay stopped 3 of 9 shows in their own region for 18 to 27 s, against 9 of 9 before the fix. The host is told `isolated` and leaves, and far takeovers time out.
+  Far viewers regained 1 of 9 shows within 14 s, against 6 of 9, two of which had a writer elsewhere already.
 
 ## The first fix
 

@@ -12,7 +12,7 @@ The times count from the start of the `PATCH`, which took 2.2 s. Each is from on
 
 The browser's own client also stayed frozen after its channel was recreated. It now reloads after 10 s without progress, as the hls.js path does.
 
-**Cost.** One request a second at a router for each stalled or paused viewer without Media Source Extensions.
+**Cost.** One request a second at a router for each stalled or paused viewer without Media Source Extensions. There, a host's absence of over about 13 s now removes the last picture until the show resumes.
 
 **What failed.** A plain reload in Shaka Player played the suspended broadcast's ended playlist once the suspension was lifted.
 
