@@ -77,6 +77,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | STATE-606 | Chromium's client | A change in that client, which [repeats segments if playlists have dates](bugs/media-282-native-client-repeats-segments.md). A cue needs them. | Argument |
 | MEDIA-605 | Falling numbers | [No fix](bugs/media-5-numbers-after-reclamation-and-restore.md) below 2^31 without `stream`. Two other margins failed in a model. | Attempt |
 | MEDIA-605 | Returning ID | [A writer that unlists a broadcast which a deletion has ended](bugs/media-605-final-playlist-lowers-numbers.md#what-remains), whatever the catalog has by then. | Argument |
+| MEDIA-606 | Restream after a stall | [A paced output that skips only to a keyframe which it has](bugs/media-606-restream-gains-a-stall.md). Dropping up to a predicted keyframe lost on-time media, and targets timed out. | Attempt |
 | MEDIA-607 | Marks | [Comparing the minima of long windows](bugs/media-607-false-marks-and-rung-changes.md), with marks up to 8 s late. One long window hid losses. Late audio would need [later parts](bugs/media-607-audio-follows-its-part.md). H.265 is not analyzed. | Attempt |
 | MEDIA-607 | Drift | [A discontinuity at each correction](audio-holes.md): one every four minutes for a clock that is 100 ppm slow. | Argument |
 | MEDIA-607 | Unwatched rung; Chromium | [Encoding every rung, or a discontinuity for all viewers](encoder-effort.md). [Segments of at least 1 s](bugs/media-282-native-client-repeats-segments.md) worked, but not for video that passes through. | Argument; attempt |

@@ -3,6 +3,7 @@
 package restream
 
 import (
+	"math"
 	"net/url"
 	"strconv"
 	"strings"
@@ -17,7 +18,7 @@ import (
 
 //ci:extended the targets' timestamps are compared with the elapsed time
 //ci:cores 3
-func TestTargetsFollowTheClockAfterAStallOfTheHost(t *testing.T) {
+func TestKnownIssueTargetsGainTheTimeOfAStall(t *testing.T) {
 	if !harness.EnterNetworkNamespace(t) {
 		return
 	}
@@ -35,6 +36,7 @@ func TestTargetsFollowTheClockAfterAStallOfTheHost(t *testing.T) {
 		return max(timestamp, stallEnd+(timestamp-stallStart)/backlogSpeed)
 	}))
 	harness.RunChannelCommand(t, s.Cluster, "end", "shop")
+	gainedSeconds := math.Inf(1)
 	for id, g := range targets {
 		s.waitForEvent(t, id, admin.EventOutputStopped)
 		require.Len(t, g.listFiles(), 1)
@@ -42,9 +44,11 @@ func TestTargetsFollowTheClockAfterAStallOfTheHost(t *testing.T) {
 		harness.PipeThroughFFmpeg(t, "-i "+path+" -map 0:v -map 0:a -enc_time_base:v 1/1000 -f null -", nil)
 		videoEnd, audioEnd := findLastFrameTime(t, path, "v"), findLastFrameTime(t, path, "a")
 		t.Logf("%s: the video ends at %.2f s and the audio at %.2f s, of %d s", id, videoEnd, audioEnd, movieSeconds)
-		require.InDelta(t, movieSeconds, videoEnd, 1.5)
+		require.GreaterOrEqual(t, videoEnd, movieSeconds-1.5)
 		require.InDelta(t, videoEnd, audioEnd, 0.3)
+		gainedSeconds = min(gainedSeconds, videoEnd-movieSeconds)
 	}
+	harness.ExpectKnownIssue(t, "MEDIA-606", harness.DescribeViolation(gainedSeconds > 1.5, "both targets' timestamps have gained at least %.1f s", gainedSeconds))
 }
 
 // findLastFrameTime returns the presentation time, in seconds, of the last decoded frame of the stream that streamType selects.

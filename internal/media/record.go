@@ -103,7 +103,7 @@ type Header struct {
 	// GapStartDate, in a gap, is the date at which the last part ended. A late host's next frames continue from there.
 	GapStartDate time.Time
 	// RepeatedDuration, in a part, is the share of Duration by which a backlog has caught up after gaps. That time has passed
-	// only once, so usage and outputs omit it.
+	// only once, so usage omits it.
 	RepeatedDuration time.Duration
 	// Events holds those of this and earlier records that etcd was not known to have, in order. The log sets it.
 	Events []Event

@@ -68,7 +68,6 @@ type converter struct {
 	// previous is the header of the last record that had a packet, or nil.
 	previous *media.Header
 	timeline timeline
-	trimmer  trimmer
 }
 
 func (c *converter) convertRecord(next step) ([]packet, error) {
@@ -79,12 +78,7 @@ func (c *converter) convertRecord(next step) ([]packet, error) {
 	if next.followsSkip || next.rungIndex != c.rungIndex {
 		c.isDecodable, c.rungIndex = false, next.rungIndex
 	}
-	action := c.trimmer.selectAction(next)
-	if action == dropRecord {
-		c.isDecodable = false
-		return nil, nil
-	}
-	isGap := record.Kind == media.KindGap || action == replaceRecord
+	isGap := record.Kind == media.KindGap
 	if c.initID != record.InitID || c.rungIndex >= len(c.initSections) || !isGap && (record.Parts[c.rungIndex].Size == 0 || record.MissingRungs().Contains(c.rungIndex)) {
 		c.isDecodable = false
 		return nil, nil
@@ -128,7 +122,7 @@ func (c *converter) convertRecord(next step) ([]packet, error) {
 		return nil, nil
 	}
 	if !continuesRun {
-		c.trimmer.paddingTicks += c.timeline.startRun(packets)
+		c.timeline.startRun(packets)
 	}
 	c.previous, c.isDecodable = &record.Header, !isGap
 	return c.timeline.retimePackets(packets), nil

@@ -3,6 +3,7 @@ package restream
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -115,4 +116,24 @@ func TestStreamWithoutAudioGetsSilenceInItsLastFormat(t *testing.T) {
 		require.Equal(t, test.audioConfig == nil, slices.Equal(aac.BuildSilentFrame([]byte(test.expected)).Data, last.Data))
 	}
 	require.Equal(t, 3*45, c.requireContinuousAudio(0))
+}
+
+func TestKnownIssueOutputRepeatsTheTimeOfAStall(t *testing.T) {
+	const stallSeconds = 15
+	c, startDate := newConversion(t), time.Unix(1_800_000_000, 0)
+	addSecond := func(kind media.Kind, second int) {
+		c.next.CaptureDate = startDate.Add(time.Duration(second) * time.Second)
+		c.addSegment(kind, media.Timescale)
+	}
+	addSecond(media.KindPart, 0)
+	for index := range stallSeconds {
+		addSecond(media.KindGap, 1+index)
+	}
+	c.next.DiscontinuityCount++
+	for index := range stallSeconds + 1 {
+		addSecond(media.KindPart, 1+index)
+	}
+	lastSecond := c.packets[len(c.packets)-1].DecodeTime / media.Timescale
+	require.InDelta(t, 2*stallSeconds+1, lastSecond, 1, "if the output's time follows the capture dates, make this test assert that")
+	t.Skip("expected failure of MEDIA-606: the output has the stall's 15 s twice, as gray pictures and as the backlog")
 }

@@ -29,19 +29,15 @@ type timeline struct {
 	decodeLead int32
 }
 
-// startRun takes the run's first packets, which start with a keyframe. It returns the time from the previous run's last decode time
-// and duration to that keyframe.
-func (t *timeline) startRun(packets []packet) (paddingTicks int64) {
+// startRun takes the run's first packets, which start with a keyframe.
+func (t *timeline) startRun(packets []packet) {
 	t.offset, t.hasRunAudio = math.MinInt64, false
-	startTime := int64(math.MaxInt64)
 	for _, next := range packets {
 		if next.Track != media.AudioTrack {
 			// Earlier B-frames may have had a larger composition offset.
 			t.offset = max(t.offset, t.decodeEndTime-next.DecodeTime, t.presentationEndTime-next.DecodeTime-int64(next.CompositionOffset))
-			startTime = min(startTime, next.DecodeTime)
 		}
 	}
-	return startTime + t.offset - t.decodeEndTime
 }
 
 // retimePackets takes and returns packets in the order of their decode times.

@@ -2,7 +2,6 @@ package restream
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -16,10 +15,9 @@ import (
 
 // stallConversion feeds a converter with parts of 200 ms, each with one picture and one audio frame that end with the part's index.
 type stallConversion struct {
-	t                 *testing.T
-	converter         converter
-	next              media.Header
-	compositionOffset int32
+	t         *testing.T
+	converter converter
+	next      media.Header
 	// elapsed is the time at which the last record has arrived, and sendTime the time of the last record that had a packet.
 	elapsed, sendTime, maxSilence time.Duration
 	// sentIndex is that of the last picture of the host that the target has received.
@@ -78,7 +76,7 @@ func (c *stallConversion) addGroup(partCount int, speed float64, backlog time.Du
 		record, label := &media.Record{Header: c.next}, formatPartLabel(c.next.Index)
 		record.Duration, record.RepeatedDuration = partTicks, min(time.Duration((1-1/speed)*float64(media.PartTarget)), backlog)
 		backlog -= record.RepeatedDuration
-		picture := media.Frame{DecodeTime: record.MediaTime, Duration: partTicks, CompositionOffset: c.compositionOffset, IsKeyframe: index == 0}
+		picture := media.Frame{DecodeTime: record.MediaTime, Duration: partTicks, IsKeyframe: index == 0}
 		picture.Data = avc.AppendUnits(nil, append([]byte{map[bool]byte{true: 0x65, false: 0x41}[picture.IsKeyframe]}, label...))
 		chunks, size := (&fmp4.Fragment{Video: []media.Frame{picture}, Audio: []media.Frame{{DecodeTime: record.MediaTime, Duration: partTicks, Data: label}}}).AppendSlices(nil)
 		record.Payload, record.Parts = slices.Concat(chunks...), []media.RungPart{{Size: size, IsIndependent: picture.IsKeyframe}}
@@ -87,61 +85,24 @@ func (c *stallConversion) addGroup(partCount int, speed float64, backlog time.Du
 	return backlog
 }
 
-func (c *stallConversion) measureLead() time.Duration {
-	return media.TicksToDuration(c.endTime) - c.elapsed
-}
-
-func TestOutputDoesNotRepeatTheTimeOfAStall(t *testing.T) {
-	const stallSeconds = 15
-	for _, partCount := range []int{1, 5, 10, 42} {
-		for _, speed := range []float64{1.1, 3, 20} {
-			t.Run(fmt.Sprintf("%d parts per group at speed %v", partCount, speed), func(t *testing.T) {
-				c := newStallConversion(t)
-				for range 3 {
-					c.addGroup(partCount, 1, 0)
-					c.addStall(stallSeconds)
-					for backlog := stallSeconds * time.Second; backlog > 0; {
-						backlog = c.addGroup(partCount, speed, backlog)
-					}
-					c.addGroup(partCount, 1, 0)
-					require.GreaterOrEqual(t, c.measureLead(), -time.Millisecond, "more than the repeated time was dropped")
-					require.Less(t, c.measureLead(), time.Second+time.Millisecond)
-				}
-				require.Equal(t, 3*stallSeconds*10, c.grayCount)
-			})
-		}
+// An output cannot know when the next keyframe comes, so one dropped picture can cost the target an unbounded number of later ones.
+func TestOutputSendsEveryPictureAfterAStallWithoutDelay(t *testing.T) {
+	for name, test := range map[string]struct{ stallSeconds, earlierPartCount, laterPartCount int }{
+		"late keyframe":          {2, 10, 42},
+		"long keyframe interval": {16, 42, 42},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newStallConversion(t)
+			c.addGroup(test.earlierPartCount, 1, 0)
+			c.addGroup(test.earlierPartCount, 1, 0)
+			c.addStall(test.stallSeconds)
+			for backlog := time.Duration(test.stallSeconds) * time.Second; backlog > 0; {
+				backlog = c.addGroup(test.laterPartCount, 3, backlog)
+			}
+			c.addGroup(test.laterPartCount, 1, 0)
+			require.EqualValues(t, int(c.next.Index)-test.stallSeconds, c.sentCount)
+			require.Equal(t, test.stallSeconds*10, c.grayCount)
+			require.LessOrEqual(t, c.maxSilence, time.Second)
+		})
 	}
-}
-
-func TestJoinsOfManyStallsAddNoTime(t *testing.T) {
-	c := newStallConversion(t)
-	c.compositionOffset = media.Timescale / 10
-	for range 100 {
-		c.addGroup(10, 1, 0)
-		c.addStall(2)
-		c.addGroup(10, 2, c.addGroup(10, 2, 2*time.Second))
-	}
-	c.addGroup(10, 1, 0)
-	require.InDelta(t, 0.5, c.measureLead().Seconds(), 0.6)
-}
-
-func TestOutputDropsNothingOfAHostThatStaysLate(t *testing.T) {
-	c := newStallConversion(t)
-	c.addGroup(10, 1, 0)
-	c.addStall(15)
-	for range 30 {
-		c.addGroup(10, 1, 0)
-	}
-	require.Equal(t, 31*10, c.sentCount)
-}
-
-func TestGrayPicturesFollowATrimWhoseKeyframeIsLate(t *testing.T) {
-	c := newStallConversion(t)
-	c.addStall(2)
-	c.addGroup(10, 1, 0)
-	c.addGroup(300, 3, 2*time.Second)
-	c.addGroup(10, 1, 0)
-	require.LessOrEqual(t, c.maxSilence, 2*time.Second)
-	require.InDelta(t, 0, c.measureLead().Seconds(), 0.5)
-	require.EqualValues(t, c.next.Index-1, c.sentIndex)
 }
