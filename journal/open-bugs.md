@@ -157,7 +157,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 |---|---|---|---|
 | CHECK-601 | Checker | Not analyzed. | None |
 | CHECK-602 | Measurements | [Repeating them](bugs/check-602-late-generator-counts-as-valid.md) on idle cores. | Argument |
-| CHECK-603 | Extended suite | The fixes of PROMISE-601 and PROMISE-605. | Argument |
+| CHECK-603 | Extended suite | The fixes of HANG-610, PROMISE-601 and PROMISE-605. | Argument |
 | CHECK-603 | Weak tests; platforms | An exemption only for fenced timelines, regular runs with more seeds, and the devices and vendors. None was tried. | None |
 
 ## Unconfirmed

@@ -90,6 +90,15 @@ func measureHomeShare(t *testing.T, link scenario.NodeLink, channelCount int) (s
 //
 //ci:cores 4
 func TestKnownIssueFarViewersStopAShowInItsOwnRegion(t *testing.T) {
+	if share, isMeasured := measureHomeShare(t, scenario.NodeLink{RoundTrip: 80 * time.Millisecond, Mbps: 3, MaxQueueDelay: 900 * time.Millisecond}, 8); isMeasured {
+		harness.WatchForKnownIssue(t, "HANG-610", harness.DescribeViolation(share <= 0.85, "%.0f%% of the parts were in time", 100*share))
+	}
+}
+
+// With a third less bandwidth, the bug shows in every run.
+//
+//ci:cores 4
+func TestKnownIssueSaturatedFarLinkStopsAShowInItsOwnRegion(t *testing.T) {
 	if share, isMeasured := measureHomeShare(t, scenario.NodeLink{RoundTrip: 80 * time.Millisecond, Mbps: 2, MaxQueueDelay: 900 * time.Millisecond}, 8); isMeasured {
 		harness.ExpectKnownIssue(t, "HANG-610", harness.DescribeViolation(share <= 0.85, "%.0f%% of the parts were in time", 100*share))
 	}

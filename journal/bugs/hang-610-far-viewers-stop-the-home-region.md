@@ -41,10 +41,11 @@ and `TestCongestedSeeds`; `TestSilenceTimeoutFollowsTheRoundTrip` and `TestHands
 ## What remains
 
 - The lease ends from a round trip of 3.9 s (`TestKnownIssueEgressQueueOfSecondsStopsAChannel`), and no connection opens from 2 s. Whatever needs etcd, such as a real takeover, waits behind the queue.
-- Heavy loss. In `TestKnownIssueFarViewersStopAShowInItsOwnRegion`, both directions shared 3 Mbit/s at first. About 6 were sent, a third of them by connections that carry no media, and TCP's backoff silenced arbiters for seconds.
+- Heavy loss. In `TestKnownIssueFarViewersStopAShowInItsOwnRegion`, both directions share 3 Mbit/s. About 6 were sent, a third of them by connections that carry no media, and TCP's backoff silenced arbiters for seconds.
   Alone on four busy cores, the viewer had 87 and 90% of its parts in time, where it had 3%. With two tests on those cores it had 9 and 57%, and with timeouts that follow the round trip 49 and 63%, and a fifth of the failed connections.
   Limiting a backlogged lowest lane to 8 KiB/s beyond a round trip of 700 ms gave 91 and 99% for that one channel, but another writer's lease still lapsed for 12 s, and a far archiver on a slow route would starve. It was not kept.
-  At 3 Mbit/s it missed 85% in only four of six runs (37 to 94%), so it could neither pass nor be expected to fail. It now has 2 Mbit/s, where six runs had 11 to 62%.
+  It misses its 85% in four of six runs (37 to 94%), and then fails. `TestKnownIssueSaturatedFarLinkStopsAShowInItsOwnRegion` has 2 Mbit/s, where six runs had 11 to 62%, and is expected to fail.
+  Replacing the first test with it was rejected in review, because nothing would have tested the wider link.
   A fix must also cut the copies of headers and barriers, the probes and the standby links.
 - Arbiters of an earlier release extend nothing, so the protection needs one other region's upgrade. With the fifth release in one or both, a congested region was cut off and fenced in time (one run each).
 - Far viewers get nothing while the queue is full, as before.
