@@ -10,4 +10,4 @@
 
 **Not built.** The archive could skip the reviews when only revisions differ. After a restore, etcd's longer retention applies before the archive has it, so a return to the stored value does need them.
 
-**Test.** `TestRepeatedChangeOfTheRetentionNeedsNoWriteToTheArchive`.
+**Test.** `TestRepeatedChangeOfTheRetentionNeedsNoWriteToTheArchive`. The original case now gets 202 and then 200.
