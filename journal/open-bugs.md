@@ -145,7 +145,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | PROMISE-605 | Other failovers | [Spare CPU time and quick syncs](bugs/promise-3-failover-times.md) for a kill. The other three are not analyzed. | Argument; none |
 | PROMISE-605 | Stalling origin | [More needless takeovers](steal.md#how-long-to-wait); six settings were compared. | Attempt |
 | PROMISE-605 | Regions | [A takeover without etcd's leader](bugs/promise-605-regions-miss-their-time-targets.md#what-remains); a shorter timeout missed the target too. The recipe needs [shorter waits](bugs/promise-605-hlsjs-recipe-stops-in-a-silent-region.md). The outliers are not traced. | Attempt |
-| PROMISE-605 | RTMP uplink; backup | [Transcoding at each silence](capture-time.md#why-a-step-of-2-s-in-delay-still-misses-its-target), which an origin cannot do. The backup's 0.1 s is not analyzed. | Argument |
+| PROMISE-605 | RTMP uplink; backup | [Transcoding at each silence](capture-time.md#why-a-step-of-2-s-in-delay-still-misses-its-target), which an origin cannot do. The backup's 0.1 s and the restream are not analyzed. | Argument |
 | PROMISE-606 | Recipes | [Kubernetes 1.30](bugs/promise-606-deleted-router-is-unready-early.md), and the kubelet's `singleProcessOOMKill`, which a chart cannot set. | Argument |
 | PROMISE-607 | Pages | Not analyzed. | None |
 | PROMISE-609 | Rollback | [A new lease whenever the members' releases change](bugs/promise-609-resumed-leader-revokes-leases.md). | Argument |
@@ -171,5 +171,8 @@ Independent tests of the last fixes saw these, and did not repeat or trace them.
 | A restarted control node needed 48 s to become ready. | Once, on saturated cores |
 | An edge that had been cut off for 35 s answered 503 until 5.3 s after the partition's end, against a target of 4. | Once, on busy cores |
 | Listed parts got timeouts or 503. | 20 requests of one run, whose recorder was late for over half of the time. An earlier run had 139. |
+| Two stalls of a host, each with a reconnection, were billed 62 s for 58. | One pattern of eleven, also on ecf6602c |
+| A restarted relay needed 35 s to become ready. | With 150 to 300 ms of jitter on another region's egress. ecf6602c needed over 60 s. |
+| Four transcoded parts had no audio. | One run of faults with ingest nodes of the fifth release |
 
 Those tests ran no wrong wall clocks, and judged no time target in their random faults.
