@@ -137,6 +137,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | HANG-609 | Rollback | [Trust in one wall clock](bugs/hang-609-recovery-undoes-grants.md#what-remains), which could lift a takedown. | Argument |
 | HANG-609 | Dropped key | [A secret in that backup](bugs/hang-609-key-that-was-added-again.md#what-remains), or hashes of valid keys where edges can read them. | Argument |
 | HANG-609 | Mistaken restore | [A record outside the channel's value](bugs/hang-609-recovery-undoes-grants.md#what-remains), which could lift a takedown that the fifth release repeats. | Argument |
+| HANG-609 | Readmitted viewer | [An exact identity of the restored backup](bugs/hang-609-restore-revokes-a-readmitted-viewer.md#what-remains). Its time admitted revoked viewers. | Attempt |
 | HANG-609 | Own tokens | [No fix](bugs/security-601-token-without-a-channel-id.md): they equal the other channel's. A warning is not analyzed. | Argument |
 | PROMISE-604 | Stall ratio | [A lower lowest rung](bugs/promise-2-stall-ratio.md). Two searches of the player's settings failed. | Attempt |
 | PROMISE-604 | Fairness | A signal that tells a shared queue from a dip. [Six designs](player-crowd.md) missed the goal on most links. | Attempt |

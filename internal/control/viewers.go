@@ -104,7 +104,7 @@ func (a *API) listRevokedViewers(request *http.Request, _ noBody) (list admin.Re
 	return list, err
 }
 
-// restoreRevokedViewers leaves out the channels that exist, and the deleted ones whose revocations in etcd follow backup's. Their viewers
+// restoreRevokedViewers leaves out the channels that exist, and the deleted ones if backup is of this history. Their viewers
 // may have been readmitted since.
 // It returns, in order, the channels that get one of laterViewers which viewers lacks.
 func (a *API) restoreRevokedViewers(ctx context.Context, viewers, laterViewers []metadata.RevokedViewer, backup metadata.ChannelBackup) (names []string, _ error) {
@@ -117,9 +117,7 @@ func (a *API) restoreRevokedViewers(ctx context.Context, viewers, laterViewers [
 	}
 	existingIDs := map[uint64]bool{}
 	for id, deleted := range deletions { // A deletion removes no revocation.
-		origin := deleted.Channel.Origin
-		isFromBackup := origin != nil && origin.CreatedAt.Equal(backup.CreatedAt) && !origin.LacksLaterStates
-		existingIDs[id] = deleted.HasState() && (backup.IsOfThisHistory || isFromBackup)
+		existingIDs[id] = deleted.HasState() && backup.IsOfThisHistory
 	}
 	for _, entry := range a.Channels.ListCached() {
 		existingIDs[entry.Value.ID] = !entry.Value.LacksLaterStatesOf(backup) || entry.Value.Origin.Grants.HasReadmission
