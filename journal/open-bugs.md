@@ -32,6 +32,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 |---|---|---|---|
 | SECURITY-601 | Reused name | [Requiring `vaselka_channel`](bugs/security-601-token-without-a-channel-id.md), which stops backends that omit it, or keeping every name, at 1.5 GB a year. | Argument |
 | SECURITY-601 | Recovery without the store | [Making takedowns and recoveries wait for the store](bugs/security-601-recovery-lifts-later-restrictions.md). Outputs need a copy that edges cannot read. | Argument |
+| SECURITY-601 | Forgotten key | [Remembering every revoked key](bugs/security-601-key-revoked-after-a-mistaken-restore.md#what-remains) of a restored channel, without a bound. | Argument |
 | SECURITY-603 | CDNs | [A prefix for private channels outside `/cdn/`](bugs/security-603-takedown-misses-downloads-and-caches.md#still-open), which breaks existing distributions, and a purge at each vendor. | Argument |
 | SECURITY-603 | Pages | [A check each second](bugs/security-603-recipes-keep-a-suspended-show.md) by playing viewers too. Varnish would have to authorize again after a wait, which is not analyzed. | Argument |
 | SECURITY-603 | Cut-off relay | [Stopping restreams in each outage of etcd](bugs/security-608-remaining-defaults.md). | Argument |

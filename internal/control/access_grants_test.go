@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"testing"
 	"time"
 
@@ -306,6 +307,73 @@ func TestMistakenRestorePassesOnOnlyItsOwnRestrictions(t *testing.T) {
 		require.Len(t, viewers, 2)
 		assert.Equal(t, []string{"ann", "carol"}, []string{viewers[0].ViewerID, viewers[1].ViewerID})
 	})
+}
+
+// recoverAfterMistakenRestore gives a channel chosenKey between two backups. After a restore of the older one, secrets in turn become its only key.
+// It then recovers from the newer one, and returns whether that accepts chosenKey and untouchedKey, which only the newer backup has had.
+func recoverAfterMistakenRestore(t *testing.T, isDeleted bool, secrets ...string) (acceptsChosenKey, acceptsUntouchedKey bool) {
+	store, ctx := archivetest.NewMemoryStore(), t.Context()
+	original := startLoggingFixture(t, store)
+	time.Sleep(time.Millisecond) // The simulated clock starts at a whole second, like the key times of earlier releases.
+	_, olderBackup := original.provisionPublicChannels(t, "shop")
+	original.replaceKeys(t, "shop", chosenKey)
+	untouchedKey, err := original.client.CreateKey(ctx, "shop", admin.CreateKeyRequest{})
+	require.NoError(t, err)
+	_, backup := original.provisionPublicChannels(t)
+
+	mistaken := startLoggingFixture(t, store)
+	mistaken.restoreCompletely(t, olderBackup)
+	mistaken.replaceKeys(t, "shop", secrets...)
+	if isDeleted {
+		require.NoError(t, mistaken.client.DeleteChannel(ctx, "shop"))
+	}
+	time.Sleep(time.Second)
+	shards, err := mistaken.Archive.ReadAccessShards(ctx, 0, math.MaxInt64)
+	require.NoError(t, err)
+	stored, err := json.Marshal(shards)
+	require.NoError(t, err)
+	if !isDeleted {
+		assert.NotContains(t, string(stored), mistaken.readChannel(t, "shop").StreamKeys[0].SHA256, "the store has the hash of a valid key")
+	}
+
+	recovered := startLoggingFixture(t, store)
+	recovered.restoreCompletely(t, backup)
+	channel := recovered.readChannel(t, "shop")
+	return channel.AcceptsStreamKey(chosenKey), channel.AcceptsStreamKey(untouchedKey.StreamKey)
+}
+
+const chosenKey = "chosen-key-of-a-host"
+
+func TestRecoveryDropsAKeyThatWasAddedAndRevokedAfterAMistakenRestore(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		secrets            []string
+		isDeleted, isValid bool
+	}{
+		"never added":             {[]string{""}, false, true},
+		"added":                   {[]string{chosenKey}, false, true},
+		"revoked":                 {[]string{chosenKey, ""}, false, false},
+		"revoked and deleted":     {[]string{chosenKey, ""}, true, false},
+		"revoked before 3 others": {[]string{chosenKey, "", "", "", ""}, false, false},
+		"revoked and added again": {[]string{chosenKey, "", chosenKey}, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.RunTest(t, func(t *testing.T) {
+				acceptsChosenKey, acceptsUntouchedKey := recoverAfterMistakenRestore(t, test.isDeleted, test.secrets...)
+				assert.Equal(t, test.isValid, acceptsChosenKey)
+				assert.True(t, acceptsUntouchedKey)
+			})
+		})
+	}
+}
+
+func TestKnownIssueRecoveryReturnsAKeyThatAMistakenRestoreHasForgotten(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		acceptsChosenKey, _ := recoverAfterMistakenRestore(t, false, chosenKey, "", "", "", "", "")
+		require.True(t, acceptsChosenKey, "SECURITY-601 has disappeared")
+	})
+	t.Skip("expected failure of SECURITY-601: the recovery has returned a revoked key")
 }
 
 func TestRecoveryFromAnOlderBackupGetsTheInheritedRestrictions(t *testing.T) {

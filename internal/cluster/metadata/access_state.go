@@ -27,7 +27,7 @@ type AccessState struct {
 	fingerprintSecret FingerprintSecret
 	// IsRestored reports that the channel has a BackupOrigin, so it may lack another history's key without having revoked it.
 	IsRestored bool `json:"restored,omitempty"`
-	// RevokedKeyHashes are those of BackupOrigin.KeyHashes that the channel no longer has.
+	// RevokedKeyHashes are those of BackupOrigin.KeyHashes and Channel.RevokedKeys that the channel no longer has.
 	RevokedKeyHashes []string        `json:"revoked_key_hashes,omitempty"`
 	RevokedViewers   []RevokedViewer `json:"revoked_viewers,omitempty"`
 	// OriginTime and Inherited are those of the channel's BackupOrigin. InheritedViewerCount counts the first RevokedViewers.
@@ -46,7 +46,13 @@ func (c Channel) DescribeAccess() AccessState {
 	}
 	if c.Origin != nil {
 		state.OriginTime, state.Inherited = c.Origin.CreatedAt, c.Origin.Inherited
-		state.RevokedKeyHashes = slices.DeleteFunc(slices.Clone(c.Origin.KeyHashes), func(hash string) bool {
+		hashes := slices.Clone(c.Origin.KeyHashes)
+		for _, key := range c.RevokedKeys { // A newer backup may have a chosen key that was added after the restore.
+			if !slices.Contains(hashes, key.SHA256) {
+				hashes = append(hashes, key.SHA256)
+			}
+		}
+		state.RevokedKeyHashes = slices.DeleteFunc(hashes, func(hash string) bool {
 			return slices.ContainsFunc(c.StreamKeys, func(key StreamKey) bool { return key.SHA256 == hash })
 		})
 	}
