@@ -16,6 +16,8 @@ Before, that held only for the revoked keys of the channel's backup.
 ## What remains
 
 The key still returns if its channel has revoked four more keys, in the same request or later (`TestKnownIssueRecoveryReturnsAKeyThatAMistakenRestoreHasForgotten`). Revoke it again.
+With up to 12 changes of keys per channel between recoveries, the same model showed that in 2 of 4 runs, in one channel each. With a limit of 64 keys, both runs passed.
+That limit was not adopted: it would add up to 8 KB to a channel's value (calculated), and 16 times as many hashes to the store.
 
 | Rejected, on paper | Why |
 |---|---|
