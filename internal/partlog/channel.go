@@ -38,8 +38,6 @@ type channel struct {
 	// revokedGeneration is the highest generation for which this node, as an arbiter or a restarted member, extends no lease.
 	revokedGeneration uint64
 	playlistStart     playlistStart
-	// copiedKeys names the closed generations of which this process had no record before a repair.
-	copiedKeys []Key
 
 	replica      *replica
 	writer       *Writer

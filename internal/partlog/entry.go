@@ -15,6 +15,8 @@ type Entry struct {
 	// CommittedCount is the number of the timeline's records that were known to be committed at the write.
 	CommittedCount uint64
 	Record         *media.Record
+	// IsCopy reports that a repair or a takeover wrote the entry. Only other entries show that the disk is a member's from that generation.
+	IsCopy bool
 }
 
 // EntryPosition is what a store knows of an entry without decoding its header.

@@ -196,7 +196,7 @@ type Message struct {
 	IsDiskLagging bool
 	// CPUState accompanies QueueDelay.
 	CPUState CPUState
-	// HasOwnRecords reports, in TypeListReply, that the sender has records of the generation, and has not got them all from a repair.
+	// HasOwnRecords reports, in TypeListReply, that the sender has a record of the generation without Entry.IsCopy.
 	HasOwnRecords bool
 	// IsReversed is set by the receiver's Environment if the message arrived on a connection that the receiver had opened. It is not encoded.
 	IsReversed bool

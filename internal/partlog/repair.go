@@ -113,21 +113,13 @@ func (r *windowRepair) receive(message *Message) {
 		return
 	}
 	index := slices.IndexFunc(r.generations, func(g *generationHistory) bool { return g.key == record.key })
-	r.channel.recordCopy(record.key)
 	r.writing[record] = true
 	n.copyWriteSize += record.calculateFetchSize()
-	n.writeEntry(Entry{Key: record.key, CommittedCount: r.generations[index].findEnd(n), Record: message.Record}, func(error) {
+	n.writeEntry(Entry{Key: record.key, CommittedCount: r.generations[index].findEnd(n), Record: message.Record, IsCopy: true}, func(error) {
 		delete(r.writing, record) // After an error, updatePending finds the record missing again.
 		n.copyWriteSize -= record.calculateFetchSize()
 		n.fetchHistory()
 	})
-}
-
-// recordCopy precedes the write of a record that a repair has fetched.
-func (c *channel) recordCopy(key Key) {
-	if !slices.Contains(c.copiedKeys, key) && len(c.node.environment.ListPositions(key)) == 0 {
-		c.copiedKeys = append(c.copiedKeys[max(len(c.copiedKeys)+1-maxClosedGenerationCount, 0):], key)
-	}
 }
 
 // canStoreCopies reports whether repairs may request more records. They get only what live records leave of the disk.

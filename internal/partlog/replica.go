@@ -166,7 +166,7 @@ func (c *channel) handleFetchTail(request *Message) {
 // The remaining requests concern only the disk, so any node answers them, whatever its boot ID.
 
 func (n *Node) handleCopy(request *Message) {
-	n.writeEntry(Entry{Key: request.Key, Record: request.Record}, func(err error) {
+	n.writeEntry(Entry{Key: request.Key, Record: request.Record, IsCopy: true}, func(err error) {
 		if err == nil {
 			n.reply(request, &Message{Type: TypeCopyReply, Index: request.Record.Index})
 		}
@@ -179,10 +179,9 @@ func (n *Node) handleList(request *Message) {
 		response.CommittedCount = max(response.CommittedCount, entry.CommittedCount)
 		if entry.Record.Index >= request.FirstIndex {
 			response.Headers = append(response.Headers, &entry.Record.Header)
+			response.HasOwnRecords = response.HasOwnRecords || !entry.IsCopy
 		}
 	}
-	c := n.channelsByName[request.Key.Channel]
-	response.HasOwnRecords = len(response.Headers) > 0 && (c == nil || !slices.Contains(c.copiedKeys, request.Key))
 	n.reply(request, response)
 }
 

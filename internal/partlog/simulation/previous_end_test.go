@@ -68,6 +68,27 @@ func TestCopiesFromTheOnlySurvivingDiskProveNoEnd(t *testing.T) {
 	})
 }
 
+func TestCopiesProveNoEndAfterARestartOfTheirHolders(t *testing.T) {
+	forEachSettledWorld(t, func(w *world, c *channel) {
+		lost, erased := c.state.Timeline, c.listMembers()[:2]
+		w.hasLostData = true
+		for _, h := range erased {
+			h.kill(true)
+			h.fileSystem = storetest.NewFileSystem()
+			w.schedule(time.Second, h.start)
+		}
+		w.runUntil(w.now + 5*time.Second)
+		for _, h := range erased {
+			h.kill(false)
+			h.start()
+			w.runUntil(w.now + 2*time.Second)
+		}
+		c.listMembers()[0].process.node.StartDrain()
+		w.runUntil(w.now + 8*time.Second)
+		w.require(c.findNewestPreviousEnd().Timeline != lost, "one of three disks has proven the end of timeline %v", lost)
+	})
+}
+
 func TestRegionThatReturnsLateSuppliesItsLastRecordsAndProvesTheirEnd(t *testing.T) {
 	forEachRegionalWorld(t, 3, func(w *world) {
 		const duration = 100 * time.Second

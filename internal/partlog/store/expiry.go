@@ -113,7 +113,8 @@ func (s *Store) compactOldestFile(now time.Duration) error {
 		if errs = append(errs, err); err != nil {
 			continue // Another store supplies a corrupt record.
 		}
-		if err := s.WriteBatch([]partlog.Entry{{Key: stored.key, CommittedCount: stored.committedCount, Record: record}}, now); IsDiskFull(err) {
+		entry := partlog.Entry{Key: stored.key, CommittedCount: stored.committedCount, Record: record, IsCopy: stored.isCopy}
+		if err := s.WriteBatch([]partlog.Entry{entry}, now); IsDiskFull(err) {
 			return nil
 		} else if err != nil {
 			return err

@@ -25,6 +25,8 @@ const (
 	maxDescriptorSize = 4 << 20
 	// usualHeadSize is read at once, so that most entries cost one disk read at start-up.
 	usualHeadSize = 8 << 10
+	// copyMarker follows the record header of an entry with IsCopy. Earlier releases write only zeros there, and skip it as padding.
+	copyMarker = 1
 )
 
 // ErrUnknownVersion is returned by Open for files that a later release wrote.
@@ -55,6 +57,9 @@ func encodeEntryHead(file *logFile, entry partlog.Entry, remainingCount, blockSi
 	headerOffset := len(encoder.Buffer)
 	entry.Record.Encode(&encoder)
 	head, payloadSize := encoder.Buffer, len(entry.Record.Payload)
+	if entry.IsCopy {
+		head = append(head, copyMarker)
+	}
 	if remainingCount == 0 {
 		head = append(head, make([]byte, getPaddingSize(file.size+int64(len(head)+payloadSize), blockSize))...)
 	}
@@ -160,7 +165,9 @@ func readEntryHead(file *logFile, offset int64) (found location, endsBatch, isIn
 	headerDecoder := codec.NewDecoder(descriptor)
 	entry.Record = &media.Record{Header: media.DecodeHeader(headerDecoder)}
 	entry.Key.Timeline = entry.Record.Timeline
-	found = newLocation(entry, descriptor[:len(descriptor)-len(headerDecoder.Rest())], file, offset+int64(len(head)))
+	trailer := headerDecoder.Rest()
+	entry.IsCopy = len(trailer) > 0 && trailer[0] == copyMarker
+	found = newLocation(entry, descriptor[:len(descriptor)-len(trailer)], file, offset+int64(len(head)))
 	isIntact = decoder.Err() == nil && headerDecoder.Err() == nil && found.payloadSize == int(binary.LittleEndian.Uint32(head[12:]))
 	return found, binary.LittleEndian.Uint32(head[4:]) == 0, isIntact
 }

@@ -34,12 +34,14 @@ type location struct {
 	file                  *logFile
 	payloadOffset         int64
 	payloadSize           int
+	isCopy                bool
 }
 
 func newLocation(entry partlog.Entry, encodedHeader []byte, file *logFile, payloadOffset int64) location {
 	return location{
 		key: entry.Key, committedCount: entry.CommittedCount, index: entry.Record.Index, position: entry.Record.Position,
 		encodedHeader: bytes.Clone(encodedHeader), file: file, payloadOffset: payloadOffset, payloadSize: entry.Record.PayloadSize(),
+		isCopy: entry.IsCopy,
 	}
 }
 
@@ -279,7 +281,7 @@ func (s *Store) ListEntries(key partlog.Key) []partlog.Entry {
 	s.mutex.Unlock()
 	entries := make([]partlog.Entry, len(locations))
 	for index, stored := range locations {
-		entries[index] = partlog.Entry{Key: key, CommittedCount: stored.committedCount, Record: stored.decodeRecord()}
+		entries[index] = partlog.Entry{Key: key, CommittedCount: stored.committedCount, Record: stored.decodeRecord(), IsCopy: stored.isCopy}
 	}
 	return entries
 }

@@ -175,6 +175,32 @@ func TestStalledChannelKeepsItsRecordsAndNoOtherChannels(t *testing.T) {
 	}
 }
 
+func TestIsCopySurvivesARestartAndACompaction(t *testing.T) {
+	for _, areCopies := range [][]bool{{true, false, true}, {false, true, false}} {
+		fileSystem, entries := storetest.NewFileSystem(), buildEntries(0, 3)
+		for index, isCopy := range areCopies {
+			entries[index].IsCopy = isCopy
+		}
+		s := openStore(t, fileSystem)
+		require.NoError(t, s.WriteBatch(entries, 0))
+		for now := time.Duration(0); now < 10*time.Minute; now += store.FileInterval {
+			other := buildEntry(0)
+			other.Key.Channel = "other"
+			require.NoError(t, s.WriteBatch([]partlog.Entry{other}, now))
+			s.StartRetentions(now, func(channel string, _ uint64) bool { return channel == key.Channel })
+			require.NoError(t, s.RemoveExpiredFiles(now))
+			reopened := openStore(t, fileSystem.Clone())
+			require.Equal(t, []uint64{0, 1, 2}, slices.Compact(listReadableIndexes(t, reopened)))
+			for _, entry := range slices.Concat(s.ListEntries(key), reopened.ListEntries(key)) {
+				require.Equal(t, areCopies[entry.Record.Index], entry.IsCopy, "index %d at %v", entry.Record.Index, now)
+			}
+		}
+		names, err := fileSystem.ListNames()
+		require.NoError(t, err)
+		require.NotContains(t, names, firstFileName, "the first file was not compacted")
+	}
+}
+
 // A process learns only after a moment which of the recovered records may be listed.
 func TestRepeatedRestartsCopyOnlyAStalledChannelsRecords(t *testing.T) {
 	const secondsPerRun = 10
