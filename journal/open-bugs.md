@@ -57,7 +57,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | STATE-603 | Stall | [An archive that deducts the overlap itself](bugs/state-603-new-timeline-bills-a-stall-twice.md#what-remains). A rule on dates billed too little. | Attempt |
 | STATE-603 | Superseded writer | [The same](bugs/state-603-superseded-writers-parts-are-billed.md), for either order of two timelines' uploads. | Argument |
 | STATE-603 | Replay usage | [A disk on each edge, or its writes to the store](bugs/state-603-drained-edge-loses-replay-usage.md). | Argument |
-| STATE-603 | Webhook | [A write at each planned end](bugs/state-603-late-webhook-has-later-labels.md), or trust in two clocks. | Argument |
+| STATE-603 | Webhook | [A write at each planned end](bugs/state-603-late-webhook-has-later-labels.md), or trust in two clocks. The lower totals, 14 s for 15 in an independent test, are not analyzed. | Argument |
 | HANG-610 | Lowest rung | Shedding whole channels at a far link. [The entry](bugs/hang-610-pass-through-show-blocks-a-far-link.md) has no design for it. | None |
 | HANG-610 | Full queue | [Limits on headers, barriers, probes and standby links](bugs/hang-610-far-viewers-stop-the-home-region.md#what-remains) too. A window per link and a limit on the lowest lane both failed. | Attempt |
 | HANG-610 | Slow writer | [A message that says whether a store's arbiters answer late too](bugs/hang-610-late-arbiters-keep-an-unreachable-writer.md). | Argument |
@@ -83,7 +83,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | MEDIA-607 | Drift | [A discontinuity at each correction](audio-holes.md): one every four minutes for a clock that is 100 ppm slow. | Argument |
 | MEDIA-607 | Unwatched rung; Chromium | [Encoding every rung, or a discontinuity for all viewers](encoder-effort.md). [Segments of at least 1 s](bugs/media-282-native-client-repeats-segments.md) worked, but not for video that passes through. | Argument; attempt |
 | MEDIA-607 | Untraced findings | A reproduction. [Three runs](bugs/media-13-unexplained-violation.md) gave none for the first. | None |
-| STATE-607 | Usage without etcd | Not analyzed. | None |
+| STATE-607 | Usage and new tokens without etcd | The usage is not analyzed. `authenticate` would have to answer 503 if etcd cannot confirm its cache; an independent test got 401 in 3 of 3 runs, also from `e70ce452`. | None |
 | STATE-607 | Idle edge | [A finished upgrade](bugs/state-607-idle-edge-lacks-a-final-playlist.md). The changed format is not analyzed. | Argument |
 | STATE-607 | Hosts after an end | No fix for [the order](end-order.md) or [the reconnection](bugs/state-607-reconnection-after-an-end.md). | Argument |
 

@@ -41,3 +41,8 @@ A second independent test found four more, which [a reconciled copy](../access-c
 **Remains.** A recovery drops the outputs. A change is lost if etcd is lost before the store has it, or before any control node is upgraded.
 
 **Tests.** `TestRecoveryKeepsTheRestrictionsThatFollowedItsBackup`, `TestRecoveryKeepsALaterTakedown` and `TestKnownIssueRecoveryWithoutTheStoreLiftsALaterSuspension`.
+
+## The copy follows a confirmation by 0.1 s
+
+An independent test killed all nodes straight after a confirmed revocation of a key, or a deletion, with a healthy store. The recovery undid the change in 14 of 16 runs, and in 0 of 8 with a delay of 0.2 s.
+`ecf6602c` had 0 of 16, because its copy followed within 1 ms, so this is a regression, probably of `bed449c5`. Suspensions and viewers' revocations are not affected, because their answer takes 2 s. It is not fixed.
