@@ -65,6 +65,8 @@ type videoMapping struct {
 	picturesSinceShift int
 	// isRepeated reports that the newest picture's timestamp did not advance.
 	isRepeated bool
+	// isLatestEarly is the isEarly of the picture of latestTime.
+	isLatestEarly bool
 }
 
 // calculateLiveEdge returns the decode time that a video frame would have if it arrived now without queueing.
@@ -132,12 +134,23 @@ func (c *Classifier) hasJumped(t *videoTrack, groupLength int) bool {
 	return len(t.pending) > groupLength+maxDecodeLag
 }
 
+// isAwaitingPauseEnd reports a group that arrived before a pause of over maxVideoLead, and is not yet due. Audio within maxVideoLead
+// of it must not release it: the track would then output nothing until it is due, which can exceed the packager's loss timeout.
+func (c *Classifier) isAwaitingPauseEnd(t *videoTrack, sorted []*picture) bool {
+	first := sorted[0]
+	mappedTime := first.hostTime + t.shift - t.measureMissing(sorted, first)
+	return first.isEarly && c.isSilent(t) && mappedTime > max(t.latestTime+maxVideoLead, c.calculateLiveEdge()+t.reorderDelay+minPauseStep)
+}
+
 // mapGroup sets the presentation times of the pending pictures of a group. It reports false if later pictures must decide them.
 func (c *Classifier) mapGroup(t *videoTrack, sorted []*picture, isFinal bool) bool {
 	if !t.hasStarted {
 		c.startMapping(t, &t.pending[0])
 	}
 	earlyIndex := c.findEarlyPicture(t, sorted)
+	if earlyIndex < 0 && !isFinal && c.isAwaitingPauseEnd(t, sorted) {
+		return false
+	}
 	isDue := earlyIndex < 0 || sorted[earlyIndex].hostTime+t.shift-t.measureMissing(sorted, sorted[earlyIndex]) <= c.calculateLiveEdge()+t.reorderDelay+minPauseStep
 	removesJumps := !isDue && (isFinal || c.hasJumped(t, len(sorted)))
 	if !isDue && !removesJumps {
@@ -196,7 +209,12 @@ func (c *Classifier) mapPicture(t *videoTrack, next *picture, arrived arrival, m
 	case ownTime < t.latestTime-MaxJitter-missingDuration, isRepeated && t.isLate(ownTime), removesJumps && c.isPictureEarly(t, next, next.arrival, t.latestTime, ownTime):
 		if t.shift == line.shift || !c.isNearVideo(sharedTime-t.reorderDelay) {
 			// Time that passed without a frame is kept, and the jitter of arrivals is not.
-			line.shift = max(expectedTime, t.pauseTime, t.latestTime+arrived.arrivalTime-t.latest.arrivalTime-MaxJitter-t.batchDuration) - hostTime
+			resumeTime := t.latestTime + arrived.arrivalTime - t.latest.arrivalTime - MaxJitter - t.batchDuration
+			// latestTime already includes an early picture's wait. In a ladder this limit can misalign the rungs.
+			if t.isLatestEarly && len(c.video) == 1 {
+				resumeTime = min(resumeTime, c.calculateDueTime(arrived)+t.reorderDelay)
+			}
+			line.shift = max(expectedTime, t.pauseTime, resumeTime) - hostTime
 		}
 		t.shift = line.shift
 	default:
@@ -224,7 +242,7 @@ func (c *Classifier) mapPicture(t *videoTrack, next *picture, arrived arrival, m
 	if t.batchDuration = min(t.batchDuration+t.frameInterval, maxTrackLag); arrived.arrivalTime != t.latest.arrivalTime || next.Duration == 0 {
 		t.batchDuration = 0
 	}
-	if t.latestTime, t.latest = mappedTime, arrived; mappedTime > t.pauseTime {
+	if t.latestTime, t.latest, t.isLatestEarly = mappedTime, arrived, next.isEarly; mappedTime > t.pauseTime {
 		t.pauseTime = noPauseTime
 	}
 }

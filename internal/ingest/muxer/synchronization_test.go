@@ -82,6 +82,55 @@ func TestFrameThatIsSentBeforeAHoleIsNoJump(t *testing.T) {
 	}
 }
 
+// The picture's step is detected by another rule in the first 3 s than later.
+func TestPictureThatIsSentBeforeALongPauseLosesNothing(t *testing.T) {
+	for _, start := range []float64{0.2, 1.2, 4.2} {
+		for _, fragmentDuration := range []int64{0, second / 5} {
+			t.Run(fmt.Sprint(start, "/", fragmentDuration), func(t *testing.T) {
+				messages := editMessages(buildMessages(1, 10*second), applyToVideo(applyBetween(start, start+4, removeMessage)),
+					applyToVideo(applyBetween(start+4, start+4.01, delayArrival(-4*second))))
+				if fragmentDuration > 0 {
+					messages = editMessages(messages, sendAsFragments(fragmentDuration))
+				}
+				p, omittedCount := checkPictureOrder(t, messages)
+				require.Zero(t, omittedCount)
+				p.checkAudioIsComplete(messages, 10)
+			})
+		}
+	}
+}
+
+// buildJumpBackAfterPause returns 12 s of messages, in which the last picture before a pause of 4 s has a timestamp that is 5 s too high.
+func buildJumpBackAfterPause(rungCount int) []message {
+	return editMessages(buildMessages(rungCount, 12*second), applyToVideo(applyBetween(4.21, 8.2, removeMessage)),
+		applyToVideo(applyBetween(4.19, 4.21, shiftTimestamp(5*second))))
+}
+
+func TestJumpBackAfterAnEarlyPictureCountsItsWaitOnce(t *testing.T) {
+	messages := buildJumpBackAfterPause(1)
+	p, omittedCount := checkPictureOrder(t, messages)
+	require.Zero(t, omittedCount)
+	p.checkAudioIsComplete(messages, 12)
+	require.Less(t, p.lastRecord().MediaTime-p.records[0].MediaTime, int64(12*second))
+}
+
+func TestKnownIssueJumpBackInALadderCountsAPauseTwice(t *testing.T) {
+	p, err := runPipeline(t, buildJumpBackAfterPause(2))
+	require.NoError(t, err)
+	duration := p.lastRecord().MediaTime - p.records[0].MediaTime
+	require.Greater(t, duration, int64(13*second), "MEDIA-603 has disappeared")
+	t.Skipf("MEDIA-603: 12 s of input last %d ms", duration/millisecond)
+}
+
+func TestEarlyPictureLosesNoPictureIfAudioTimestampsAreAhead(t *testing.T) {
+	messages := editMessages(buildMessages(1, 10*second), applyToVideo(applyBetween(0.14, 4.14, removeMessage)),
+		applyBetween(0.5, 1.5, shiftTimestamp(595024)), applyBetween(0.12, 1.183, func(m *message) { m.DecodeTime = 489812 }))
+	p, err := runPipeline(t, messages)
+	require.NoError(t, err)
+	require.Zero(t, p.checkMarks(messages))
+	require.Zero(t, p.countGaps())
+}
+
 func TestDiscardIsMarkedIfAudioResumesBeforeTheKeyframe(t *testing.T) {
 	for _, audioEnd := range []float64{3.97, 3.85} {
 		messages := editMessages(buildMessages(1, 8*second), applyBetween(3.1, audioEnd, removeMessage), applyToVideo(applyBetween(3.1, 4, removeMessage)))
