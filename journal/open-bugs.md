@@ -70,6 +70,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | MEDIA-603 | Dates after a switch | [An encoder's clock, or a declared delay](bugs/media-602-switch-repeats-frames.md). No fix exists without. | Argument |
 | MEDIA-603 | No clock; restart | The same. After a restart, the successor would have to [measure the former writer's node first](bugs/media-603-dates-jump-at-a-takeover.md), which explains one of the two runs. | Argument |
 | MEDIA-603 | Caption on gaps | [Holding or repeating the caption](bugs/state-caption-repeated-in-a-backlog.md#what-remains), which loses or doubles others. | Argument |
+| MEDIA-603 | Pause in a ladder | [One resume time for all rungs](bugs/media-603-early-picture-before-a-pause.md#what-remains). A limit for each rung lost pictures. | Attempt |
 | MEDIA-604 | Shaka Player | [A lead-in of gaps](bugs/media-604-clips-and-replays-in-players.md), which shifts other players' times. `EVENT` stopped it at the playlist's end. | Attempt |
 | MEDIA-604 | Seeks | [Joined segments](bugs/media-604-groups-fail-in-upgrades.md), served one release before they are listed, and paced. | Attempt |
 | MEDIA-604 | Last gaps | [A query for the final playlist](bugs/media-604-growing-replay-shrinks.md#what-remains), which changes playlists that caches hold. | Argument |
