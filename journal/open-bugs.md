@@ -84,7 +84,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | MEDIA-607 | Drift | [A discontinuity at each correction](audio-holes.md): one every four minutes for a clock that is 100 ppm slow. | Argument |
 | MEDIA-607 | Unwatched rung; Chromium | [Encoding every rung, or a discontinuity for all viewers](encoder-effort.md). [Segments of at least 1 s](bugs/media-282-native-client-repeats-segments.md) worked, but not for video that passes through. | Argument; attempt |
 | MEDIA-607 | Untraced findings | A reproduction. [Three runs](bugs/media-13-unexplained-violation.md) gave none for the first. | None |
-| STATE-607 | Usage and new tokens without etcd | The usage is not analyzed. `authenticate` would have to answer 503 if etcd cannot confirm its cache; an independent test got 401 in 3 of 3 runs, also from `e70ce452`. | None |
+| STATE-607 | Usage without etcd | Not analyzed. | None |
 | STATE-607 | Idle edge | [A finished upgrade](bugs/state-607-idle-edge-lacks-a-final-playlist.md). The changed format is not analyzed. | Argument |
 | STATE-607 | Hosts after an end | No fix for [the order](end-order.md) or [the reconnection](bugs/state-607-reconnection-after-an-end.md). | Argument |
 

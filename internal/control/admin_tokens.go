@@ -52,30 +52,40 @@ func getBearerToken(request *http.Request) string {
 
 // authenticate returns the scopes of the request's token. It accepts from the cache, so tokens work while etcd is
 // down, and has etcd confirm the cache before it refuses, so a token works as soon as it has been issued.
-func (a *API) authenticate(request *http.Request) []admin.Scope {
+func (a *API) authenticate(request *http.Request) (_ []admin.Scope, refusal *admin.Error) {
 	credential := getBearerToken(request)
 	if credential == "" {
-		return nil
+		return nil, errUnauthorized
 	}
-	if scopes := a.findScopes(credential); scopes != nil || !strings.HasPrefix(credential, scopedTokenPrefix) {
-		return scopes
+	scopes := a.findScopes(credential)
+	if scopes == nil && strings.HasPrefix(credential, scopedTokenPrefix) {
+		err := waitUntilConfirmed(request.Context(), a.ScopedTokens)
+		if scopes = a.findScopes(credential); scopes == nil && err != nil && !a.isTokenRevoked(credential) {
+			return nil, errTokenUnconfirmed
+		}
 	}
-	_ = waitUntilConfirmed(request.Context(), a.ScopedTokens) // Without etcd, the cache decides.
-	return a.findScopes(credential)
+	if scopes == nil {
+		return nil, errUnauthorized
+	}
+	return scopes, nil
+}
+
+func (a *API) isTokenRevoked(credential string) bool {
+	hash := hashToken(credential)
+	return slices.ContainsFunc(a.ScopedTokens.ListCached(), func(entry tokenEntry) bool { return slices.Contains(entry.Value.RevokedHashes, hash) })
 }
 
 var (
 	// errTokenIsRevoked accompanies a 404 that no restore can change.
 	errTokenIsRevoked    = errors.New("the admin token is revoked")
 	errTokensNotRestored = newError(http.StatusServiceUnavailable, "the cluster is new, and does not have this admin token, which a restore may create")
+	errTokenUnconfirmed  = newError(http.StatusServiceUnavailable, "this control node does not have this admin token, and cannot ask etcd whether it is new")
 )
 
 // mayAwaitToken reports whether the request has an issued token that a restore may yet create.
 func (a *API) mayAwaitToken(request *http.Request) bool {
 	credential := getBearerToken(request)
-	hash := hashToken(credential)
-	hasRevokedIt := func(entry tokenEntry) bool { return slices.Contains(entry.Value.RevokedHashes, hash) }
-	if !strings.HasPrefix(credential, scopedTokenPrefix) || a.findScopes(credential) != nil || slices.ContainsFunc(a.ScopedTokens.ListCached(), hasRevokedIt) {
+	if !strings.HasPrefix(credential, scopedTokenPrefix) || a.findScopes(credential) != nil || a.isTokenRevoked(credential) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), readTimeout)

@@ -201,13 +201,14 @@ func (a *API) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	mayAwaitToken := a.mayAwaitToken(request) // A restore may complete during the authentication.
-	if a.authenticate(request) == nil {
+	if _, refusal := a.authenticate(request); refusal != nil {
 		if mayAwaitToken {
-			writer.Header().Set("Retry-After", "1")
-			writeError(writer, errTokensNotRestored)
-			return
+			refusal = errTokensNotRestored
 		}
-		writeError(writer, errUnauthorized)
+		if refusal.StatusCode == http.StatusServiceUnavailable {
+			writer.Header().Set("Retry-After", "1")
+		}
+		writeError(writer, refusal)
 		return
 	}
 	// ServeMux would redirect to the shortened path, and a client would repeat a DELETE there.
@@ -221,9 +222,9 @@ func (a *API) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // authorizeAndHandle checks the token before and after the body is read, because it may be revoked meanwhile.
 func (a *API) authorizeAndHandle(request *http.Request, route route) (any, error) {
 	authorize := func() error {
-		scopes := a.authenticate(request)
-		if scopes == nil {
-			return errUnauthorized
+		scopes, refusal := a.authenticate(request)
+		if refusal != nil {
+			return refusal
 		}
 		if !hasScope(scopes, route.scope) {
 			// Like every refusal, it waits for etcd, so admin.Client.PreferAvailableNode works with any scope.

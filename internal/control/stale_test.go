@@ -93,3 +93,21 @@ func TestKnownIssueUsageByLabelNeedsEtcd(t *testing.T) {
 	})
 	t.Skip("expected failure of STATE-607: without etcd, usage by label gets 503")
 }
+
+func TestUnknownAdminTokenIsUndecidedWithoutEtcd(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newArchiveFixture(t)
+		f.createRecordedChannel(t, "shop")
+		revoked, err := f.client.CreateScopedToken(t.Context(), admin.ScopedTokenRequest{Name: "reader", Scopes: []admin.Scope{admin.ScopeRead}})
+		require.NoError(t, err)
+		require.Equal(t, http.StatusNoContent, f.sendRequest("DELETE /v1/admin-tokens/reader", "Bearer "+testToken, "").Code)
+		getStatus := func(token string) int { return f.sendRequest("GET /v1/channels", "Bearer "+token, "").Code }
+		require.Equal(t, http.StatusUnauthorized, getStatus(scopedTokenPrefix+"new"))
+
+		f.etcd.Server.Server.HardStop()
+		require.Equal(t, http.StatusServiceUnavailable, getStatus(scopedTokenPrefix+"new"), "another control node may have issued it")
+		require.Equal(t, http.StatusUnauthorized, getStatus(revoked.Token))
+		require.Equal(t, http.StatusUnauthorized, getStatus("wrong"))
+	})
+}

@@ -48,6 +48,7 @@ func (a *API) createToken(request *http.Request, body admin.TokenRequest) (admin
 }
 
 func (a *API) validateTokenRequest(request *http.Request, body admin.TokenRequest) error {
+	scopes, _ := a.authenticate(request) // A token that has been revoked meanwhile has no scope.
 	switch err := media.ValidateViewerID(body.ViewerID); {
 	case body.LifetimeSeconds < 0 || body.LifetimeSeconds > maxTokenLifetimeSeconds:
 		return newError(http.StatusBadRequest, "lifetime_seconds is %d, expected 1 to %d", body.LifetimeSeconds, maxTokenLifetimeSeconds)
@@ -55,7 +56,7 @@ func (a *API) validateTokenRequest(request *http.Request, body admin.TokenReques
 		return newError(http.StatusBadRequest, "%v", err)
 	case body.Scope != "" && body.Scope != token.ScopeModerator:
 		return newError(http.StatusBadRequest, "scope is %.40q, expected %q or none", body.Scope, token.ScopeModerator)
-	case body.Scope != "" && !hasScope(a.authenticate(request), admin.ScopeChannels):
+	case body.Scope != "" && !hasScope(scopes, admin.ScopeChannels):
 		// A storefront's admin token must not get around a takedown.
 		return newError(http.StatusForbidden, "a moderator's playback token needs an admin token with the scopes %q and %q", admin.ScopePlayback, admin.ScopeChannels)
 	case a.TokenKeys == nil:
