@@ -19,3 +19,9 @@ Inferring a copy from `CommittedCount`, which also exceeds the index at a laggin
 In the same 30,000 seeds, 30,597 committed records had a proven end, and 30,640 before. Copies that an earlier release has written count as a member's until they expire.
 
 **Test.** `TestCopiesProveNoEndAfterARestartOfTheirHolders` in `internal/partlog/simulation`, and `TestIsCopySurvivesARestartAndACompaction` in `internal/partlog/store`.
+
+**Frequency.** The violation did not recur in about 129,000 further seeds, with or without the fix, so only the two tests and the first seed show the difference.
+
+**Another failure, which remains.** Seed 7200028929 fails with and without the fix: "the writer of channel-0 does not serve index 11". Its workload has a discontinuity in each segment, of one part.
+64 such segments pass in under 12 s, and `closedSegmentCount`, which assumes 0.5 s for each, then drops a generation whose records the check still expects.
+Whether an encoder can cause such a series, and a playlist would still list those records, was not examined.
