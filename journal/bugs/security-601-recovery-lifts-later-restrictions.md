@@ -45,4 +45,7 @@ A second independent test found four more, which [a reconciled copy](../access-c
 ## The copy follows a confirmation by 0.1 s
 
 An independent test killed all nodes straight after a confirmed revocation of a key, or a deletion, with a healthy store. The recovery undid the change in 14 of 16 runs, and in 0 of 8 with a delay of 0.2 s.
-`ecf6602c` had 0 of 16, because its copy followed within 1 ms, so this is a regression, probably of `bed449c5`. Suspensions and viewers' revocations are not affected, because their answer takes 2 s. It is not fixed.
+`ecf6602c` had 0 of 16, because its copy followed within 1 ms, so this is a regression, which a bisection traced to `bed449c5`. e70ce452 has no copy, and undid the change also after 1 s. Suspensions and viewers' revocations are not affected, because their answer takes 2 s. It is not fixed.
+
+By reading, the copier now awaits two caches, and the second misses the probe that the first has started, so it waits for `minProbeInterval`. One probe for both would restore the usual 1 ms, but no bound.
+We kept `bed449c5`, because without it concurrent readmissions get 503 in a healthy cluster, while this needs the loss of all of etcd within 0.1 s.
