@@ -99,3 +99,26 @@ A fault's figure is the longest time between parts.
 \* An invalid run, with a late load generator.
 
 No run violated a promise, and only the paused writer missed a target. The medians of the last two rows are 170 and 420 ms higher, which we did not trace.
+
+## All fixes after the fifth release
+
+e70ce452 and eb22e0a2 ran the same four cases alternately, three times each.
+
+| Case | Quantity, in the order of the runs | e70ce452 | eb22e0a2 |
+|---|---|---|---|
+| Steady | Deal reach | 98.78, 98.80, 98.82% | 98.82, 98.82, 98.83% |
+| | Delivery p99 | 16, 13, 20 ms | 16, 11, 16 ms |
+| | Cores of edges | 2.04, 1.95, 1.99 | 2.01, 1.88, 1.99 |
+| | Cores of origins | 0.62, 0.58, 0.59 | 0.58, 0.56, 0.59 |
+| | Cores of control nodes | 0.16, 0.15, 0.15 | 0.28, 0.26, 0.28 |
+| Regions | A killed writer | 438, 321, 504 ms | 516, 485, 513\* ms |
+| | A paused writer | 800, 771, 755 ms | 682, 878, 849\* ms |
+| | A killed zone | 2,003, 724, 1,651 ms | 516, 1,135, 791\* ms |
+| Partition | The worst of six | 4,956, 13,501, 2,086 ms | 1,961, 2,025\*, 2,480 ms |
+| Loss | A region that returns empty | 1,838, 1,890, 1,987 ms | 2,238, 1,871, 2,016\* ms |
+| | A paused region | 2,081, 2,388, 2,114 ms | 2,024, 2,109, 2,167\* ms |
+| All | Runs of the nine with faults that missed a time target | 4 | 1\* |
+
+\* An invalid run. Each commit's own load generator judged that, and that of e70ce452 is less strict.
+
+No run violated a promise. Three control nodes need 0.12 cores more, and the other steady figures are unchanged. The worst failovers are shorter, and the medians of a killed and a paused writer about 75 ms longer.

@@ -24,6 +24,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | LOSS-611 | Earlier archiver | The archivers' upgrade. [No filter at an origin reaches it](bugs/loss-611-second-region-loss-drops-listed-parts.md#what-remains). | Argument |
 | LOSS-613 | Waiting cues | [An unbounded queue, or writes to etcd](bugs/loss-613-encoders-cues-are-dropped.md) that the limits exist to prevent. | Argument |
 | LOSS-613 | Restream | [No exact fix](bugs/loss-613-relay-failure-interrupts-a-restream.md): neither protocol says what a target has played. Only a process that exits is replaced at once. | Argument |
+| LOSS-613 | Stall in a pause | [Its cause](bugs/loss-613-stall-within-a-pause.md), which is not traced. | None |
 | LOSS-613 | Assumptions | [No fix](etcd-witnesses.md#what-remains) for restored witnesses. [Keeping a still's pictures](deferred-pictures.md#reversed) gave them false dates. | Argument; attempt |
 
 ## Security
@@ -132,6 +133,7 @@ Each line belongs to one row of the [known issues](../docs/known-issues.md), in 
 | HANG-608 | A day without etcd; all stores lost | [A larger reserve of numbers](bugs/hang-9-no-resumption-without-etcd.md), which only moves the limit. No node can tell lost stores from cut-off ones that still serve. | Argument |
 | HANG-608 | Firewall | [A read before each seal](bugs/hang-608-regional-takeover-seals-without-etcd.md), with which a kill took 620 ms instead of 400. | Attempt |
 | HANG-608 | Lost record | [The log's decision that it is lost](bugs/hang-80-lost-record-blocks-playlists.md). A timeout made edges disagree. | Attempt |
+| HANG-608 | Short segments | [Keeping closed generations by their duration](bugs/loss-restarted-holder-proves-an-early-end.md), not by their count of segments. | Argument |
 | HANG-608 | One origin | [A second kind of writer](bugs/hang-162-one-usable-disk.md), without a generation. | Argument |
 | HANG-608 | Isolated edge | [Deletions that take 17 s](bugs/hang-130-isolated-edge-refuses-media.md) instead of 2. | Argument |
 | HANG-608 | Silent cluster | [No fix](bugs/hang-608-silent-cluster-disconnects-hosts.md) without an ingest node in another zone. The one refusal has no log. | Argument |
@@ -177,5 +179,6 @@ Independent tests of the last fixes saw these, and did not repeat or trace them.
 | Two stalls of a host, each with a reconnection, were billed 62 s for 58. | One pattern of eleven, also on ecf6602c |
 | A restarted relay needed 35 s to become ready. | With 150 to 300 ms of jitter on another region's egress. ecf6602c needed over 60 s. |
 | Four transcoded parts had no audio. | One run of faults with ingest nodes of the fifth release |
+| A transcoded MP4 of 1 frame a second, with B-frames, kept 6.2 of 16 s of its audio over HTTP. | One run each on 5eb32800 and its parent |
 
 Those tests ran no wrong wall clocks, and judged no time target in their random faults.

@@ -96,3 +96,10 @@ func TestSeedReproducesItsRun(t *testing.T) {
 		require.Equal(t, first, second, "seed %d", seed)
 	}
 }
+
+func TestKnownIssueSeriesOfShortSegmentsDropsARetainedGeneration(t *testing.T) {
+	_, err := runSeed(newWorld, 7200028929)
+	if assert.ErrorContains(t, err, "does not serve index", "if the seed passes, check whether the bug is fixed or the seed's run has changed") {
+		t.Skipf("expected failure of HANG-608: %v", err)
+	}
+}
