@@ -180,5 +180,6 @@ Independent tests of the last fixes saw these, and did not repeat or trace them.
 | A restarted relay needed 35 s to become ready. | With 150 to 300 ms of jitter on another region's egress. ecf6602c needed over 60 s. |
 | Four transcoded parts had no audio. | One run of faults with ingest nodes of the fifth release |
 | A transcoded MP4 of 1 frame a second, with B-frames, kept 6.2 of 16 s of its audio over HTTP. | One run each on 5eb32800 and its parent |
+| A backup stream's lag, measured against an earlier primary, still applied 10 s after that had restarted and the show had changed its region. | One run of random faults |
 
 Those tests ran no wrong wall clocks, and judged no time target in their random faults.

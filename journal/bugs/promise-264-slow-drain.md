@@ -12,3 +12,5 @@
 **Not fixed.** The cause is unknown, and so is whether it is a regression. Slow syncs of the shared disk were suspected, but a probe saw none over 100 ms during the drains that took 380 ms.
 
 `TestKnownIssueDrainOfAWriterDelaysAPart` measures one drain. It showed the bug in 7 of 30 runs, with five such clusters on three cores.
+
+**A drain of all nodes.** On 82f16fbb, `cluster.yaml` had 1,556 ms between parts and `redeploy.yaml` 744 ms, beside seven other scenarios on a host that withheld 5 to 7% of the CPU time. Both runs were invalid, and neither was traced.
